@@ -15,6 +15,11 @@ OPEN_DOCUMENT_NAMESPACES = " ".join(
 PAGE_IMAGE = "q 595 0 0 842 0 0 cm BI /W 2 /H 2 /CS /G /BPC 8 ID abcd EI Q\n"
 
 
+def list_doubts(extraction):
+    """Returns the reason and the passage of each doubt."""
+    return [(doubt.reason, doubt.passage) for doubt in extraction.doubts]
+
+
 def create_archive(members):
     buffer = io.BytesIO()
     with zipfile.ZipFile(buffer, "w") as archive:

@@ -71,7 +71,12 @@ def create_file(path, content):
         ("powershell.jsonl", (RECORD.decode() + "\r\n").encode("utf-16")),
         ("western.jsonl", RECORD.decode().encode("cp1252")),
         ("late.jsonl", b"\n" * (1 << 20) + RECORD),
-        ("a.htm", "<title>Name</title><script>x</script><p>{}<p>{}".format(*ESCAPED_LINES).encode("cp1252")),
+        (
+            "a.htm",
+            "<title>Name</title><script type=application/json>x</script><p>{}<p>{}".format(*ESCAPED_LINES).encode(
+                "cp1252"
+            ),
+        ),
         ("a.odt", create_open_document("".join(f"<text:p>{line}</text:p>" for line in ESCAPED_LINES))),
         ("a.rtf", RTF),
         ("rtf.doc", RTF),

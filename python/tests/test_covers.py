@@ -7,7 +7,7 @@ from pathlib import Path
 
 import docx
 import pytest
-from document_files import create_open_document, create_word_file, format_paragraph
+from document_files import create_open_document, create_word_file, format_paragraph, list_doubts
 from PIL import Image
 
 from sparsemerge.documents.extraction import Extraction
@@ -64,65 +64,59 @@ def create_rtf_file(left_points=0, is_behind=False):
 @pytest.mark.parametrize(
     "create_file", [create_drawing_file, create_vml_file, create_open_document_file, create_rtf_file]
 )
-def test_only_covered_text_is_skipped(create_file):
+def test_only_covered_text_is_doubtful(create_file):
     extraction = extract_office_text(create_file())
-    assert extraction.text == "Rent\nTax"
-    assert extraction.omissions["partly hidden"].startswith("3 characters")
+    assert (extraction.text, list_doubts(extraction)) == ("Rent\nSum\nTax", [("covered", "Sum")])
     assert extract_office_text(create_file(left_points=200)) == Extraction("Rent\nSum\nTax")
 
 
-@pytest.mark.parametrize(
-    "create_file", [create_drawing_file, create_vml_file, create_open_document_file, create_rtf_file]
-)
+@pytest.mark.parametrize("create_file", [create_drawing_file, create_vml_file, create_open_document_file])
 def test_shape_behind_text_covers_nothing(create_file):
     assert extract_office_text(create_file(is_behind=True)) == Extraction("Rent\nSum\nTax")
 
 
-def test_covered_word_is_kept_where_it_is_visible():
+def test_covered_words_are_not_doubtful_where_they_are_visible():
     shape = (
         '<w:r><w:pict><v:rect stroked="f" style="position:absolute;width:3in;height:12pt;z-index:1"/></w:pict></w:r>'
     )
     body = "".join(format_paragraph(shape * (name == "Bob"), f"{name} pays the rent") for name in ("Ann", "Bob", "Eve"))
-    assert extract_office_text(create_word_file(body)).text == "Ann pays the rent\nEve pays the rent"
+    assert list_doubts(extract_office_text(create_word_file(body))) == [("covered", "Bob pays the rent")]
 
 
-def test_white_text_is_read_only_in_front_of_a_dark_shape():
+def test_white_text_is_doubtful_except_in_front_of_a_dark_shape():
     shape = '<v:rect fillcolor="navy" style="position:absolute;width:1in;height:12pt;z-index:-1"/>'
     white = '<w:color w:val="FFFFFF"/>'
     body = format_paragraph(f"<w:r><w:pict>{shape}</w:pict></w:r>", ("Rent", white))
-    assert extract_office_text(create_word_file(body + format_paragraph(("secret", white)))).text == "Rent"
+    assert list_doubts(extract_office_text(create_word_file(body + format_paragraph(("secret", white))))) == [
+        ("covered", "secret")
+    ]
 
 
 @pytest.mark.parametrize("filled", ["t", "f"])
 def test_only_a_filled_text_box_covers_text(filled):
     box = f"<v:textbox><w:txbxContent>{format_paragraph('Redacted')}</w:txbxContent></v:textbox>"
     shape = f'<v:rect filled="{filled}" style="position:absolute;width:1in;height:12pt;z-index:1">{box}</v:rect>'
-    text = extract_office_text(create_word_body(f"<w:pict>{shape}</w:pict>")).text
-    assert ("Sum" in text, "Tax" in text) == (filled == "f", True)
+    doubts = list_doubts(extract_office_text(create_word_body(f"<w:pict>{shape}</w:pict>")))
+    assert any(reason == "covered" and "Sum" in passage for reason, passage in doubts) == (filled == "t")
 
 
 @pytest.mark.parametrize(
-    ("name", "expected"),
-    [("covering_picture", "Title One Three Four Name"), ("text_box", "Title One Boxed Two Three Four Name")],
+    ("name", "expected", "expected_doubts"),
+    [
+        ("covering_picture", "Title One SECRET Three Four Name", [("covered", "SECRET")]),
+        ("text_box", "Title One Boxed Two Three Four Name", []),
+    ],
 )
-def test_binary_word_drawings(name, expected):
+def test_binary_word_drawings(name, expected, expected_doubts):
     """LibreOffice saved the files. Both have a header, and the second has a comment and hidden text in its box."""
     content = gzip.decompress(Path(__file__).with_name("testdata").joinpath(f"{name}.doc.gz").read_bytes())
-    assert extract_office_text(content).text.split() == expected.split()
+    extraction = extract_office_text(content)
+    assert (extraction.text.split(), list_doubts(extraction)) == (expected.split(), expected_doubts)
 
 
-@pytest.mark.parametrize(("fill_color", "expected"), [(0, "Rent\nTax"), (0xCCFFFF, "Rent\nSum\nTax")])
-def test_only_a_black_rtf_background_hides_text(fill_color, expected):
-    fill = rb"{\sp{\sn fillColor}{\sv %d}}{\sp{\sn fFilled}{\sv 1}}" % fill_color
-    content = create_rtf_file(is_behind=True).replace(rb"{\sp{\sn fBehind", fill + rb"{\sp{\sn fBehind")
-    assert extract_office_text(content).text == expected
-
-
-def test_rtf_text_in_the_color_of_its_shape_is_skipped():
-    fill = rb"{\sp{\sn fillColor}{\sv 255}}{\sp{\sn fFilled}{\sv 1}}"
-    content = create_rtf_file(is_behind=True).replace(rb"{\sp{\sn fBehind", fill + rb"{\sp{\sn fBehind")
-    content = content.replace(b"Rent", rb"{\colortbl;\red255\green0\blue0;}\cf1 Rent")
-    assert extract_office_text(content).text == "Rent\nTax"
+def test_rtf_text_on_a_background_shape_is_doubtful():
+    """LibreOffice draws the shape in front of the text."""
+    assert list_doubts(extract_office_text(create_rtf_file(is_behind=True))) == [("covered", "Sum")]
 
 
 def create_picture(color):
@@ -142,13 +136,13 @@ FOREGROUND_STYLE = (
 )
 
 
-@pytest.mark.parametrize(("color", "expected"), [("#ff000010", "Rent"), ("#ff0000ff", "")])
-def test_text_under_a_page_picture_is_read_if_it_is_transparent(color, expected):
+@pytest.mark.parametrize(("color", "expected"), [("#ff000010", []), ("#ff0000ff", [("covered", "Rent")])])
+def test_text_under_a_page_picture_is_doubtful_unless_it_is_transparent(color, expected):
     frame = format_frame(
         color, 'text:anchor-type="paragraph" svg:x="0cm" svg:y="0cm" svg:width="17cm" svg:height="24cm"'
     )
     content = create_open_document(f"<text:p>{frame}Rent</text:p>", FOREGROUND_STYLE.format(""))
-    assert extract_office_text(content).text == expected
+    assert list_doubts(extract_office_text(content)) == expected
 
 
 def test_open_document_picture_has_its_original_position():

@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from document_files import OPEN_XML, create_open_document, create_word_file, format_paragraph
+from document_files import OPEN_XML, create_open_document, create_word_file, format_paragraph, list_doubts
 
 from sparsemerge.documents.office import extract_office_text
 from sparsemerge.documents.renderers import convert_with_libreoffice
@@ -19,11 +19,14 @@ INSERTION = '<w:ins w:id="1" w:author="A">{}</w:ins>'
 FIELD_BEGIN, FIELD_SEPARATOR, FIELD_END = (
     f'<w:r><w:fldChar w:fldCharType="{kind}"/></w:r>' for kind in ("begin", "separate", "end")
 )
+WORD_SIGNATURE = b"bjbj\0\0\0\0"
 BLACK_BAR = '<v:rect fillcolor="black" style="position:absolute;width:6in;height:14pt;z-index:{}"/>'
 
 
 def read_words(content):
-    return extract_office_text(content).text.split()
+    extraction = extract_office_text(content)
+    assert not extraction.doubts
+    return extraction.text.split()
 
 
 def format_run(text, properties=""):
@@ -69,7 +72,7 @@ def test_deleted_part_of_a_field_result_in_a_binary_word_file_is_skipped():
     old_name, new_name = "UNKNOWNNAME".encode("utf-16-le"), " MERGEFIELD".encode("utf-16-le")
     content, count = re.subn(rb"\x13.(?=\x14.\x15)", b"\x13\x3b", content)  # The type in the table of fields.
     assert (count, old_name in content) == (1, True)
-    assert read_words(content.replace(old_name, new_name)) == ["Pay", "Acme"]
+    assert read_words(content.replace(old_name, new_name).replace(b"Caolan80", WORD_SIGNATURE)) == ["Pay", "Acme"]
 
 
 def test_paragraph_after_a_deleted_cell_mark_is_read():
@@ -77,7 +80,7 @@ def test_paragraph_after_a_deleted_cell_mark_is_read():
     assert read_words(content) == ["Rent", "Tax"]
 
 
-def test_deleted_field_of_a_binary_word_file_is_skipped():
+def test_deleted_field_of_a_binary_word_file_from_libreoffice_is_doubtful():
     def format_field(run, tag):
         return f"{FIELD_BEGIN}<w:r><w:{tag}>MERGEFIELD Client</w:{tag}></w:r>{FIELD_SEPARATOR}{run}{FIELD_END}"
 
@@ -86,27 +89,14 @@ def test_deleted_field_of_a_binary_word_file_is_skipped():
     content = create_word_file(
         format_paragraph("Pay ", deletion, " to ", format_field(format_run("Acme"), "instrText"))
     )
-    assert read_words(convert_with_libreoffice(content, "doc", "test")) == ["Pay", "to", "Acme"]
+    assert list_doubts(extract_office_text(convert_with_libreoffice(content, "doc", "test"))) == [("deleted", "")]
 
 
-@pytest.mark.parametrize(
-    "signature",
-    [
-        b"bjbj\0\0\0\0",  # Word's.
-        pytest.param(
-            b"Caolan80",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="LibreOffice's .doc loses a field between two deletions"
-            ),
-        ),
-    ],
-    ids=["Word", "LibreOffice"],
-)
-def test_displayed_field_between_deletions_of_a_binary_word_file_is_read(signature):
+def test_displayed_field_between_deletions_of_a_binary_word_file_is_read():
     deletion = '<w:del w:id="1" w:author="A"><w:r><w:delText>secret</w:delText></w:r></w:del>'
     field = FIELD_BEGIN, "<w:r><w:instrText>MERGEFIELD Client</w:instrText></w:r>", FIELD_SEPARATOR, "Acme", FIELD_END
     content = create_word_file(format_paragraph("Pay ", deletion, *field, deletion))
-    content = convert_with_libreoffice(content, "doc", "test").replace(b"Caolan80", signature)
+    content = convert_with_libreoffice(content, "doc", "test").replace(b"Caolan80", WORD_SIGNATURE)
     assert read_words(content) == ["Pay", "Acme"]
 
 
@@ -121,7 +111,8 @@ def test_footnote_between_deletions_of_a_binary_word_file_keeps_its_state(is_del
     )
     changes = f'<text:change text:change-id="a"/>{note * (not is_deleted)}<text:change text:change-id="b"/>'
     body = f"<text:tracked-changes>{regions}</text:tracked-changes><text:p>Pay {changes} now</text:p>"
-    assert read_words(convert_with_libreoffice(create_open_document(body), "doc", "test")) == expected_words
+    content = convert_with_libreoffice(create_open_document(body), "doc", "test")
+    assert extract_office_text(content).text.split() == expected_words
 
 
 @pytest.mark.parametrize(
@@ -173,12 +164,16 @@ def test_word_2003_xml_has_the_displayed_text():
     assert read_words(content.encode()) == ["Rent"]
 
 
-@pytest.mark.parametrize("properties", ['<w:highlight w:val="black"/>', '<w:color w:val="FFFFFF"/>'])
 @pytest.mark.parametrize("secret", ["secret", "4929" * 30, "se\xadcret", "السلام", "सरकारी"])
-def test_illegible_insertion_in_a_styled_table_is_skipped(properties, secret):
-    paragraph = format_paragraph("Our client ", INSERTION.format(format_run(secret, properties)), " pays the rent")
-    text = extract_office_text(create_word_file(format_styled_table(paragraph))).text
-    assert text.split() == ["Our", "client", "pays", "the", "rent"]
+def test_illegible_insertion_in_a_styled_table_is_skipped_or_doubtful(secret):
+    def create_file(properties):
+        paragraph = format_paragraph("Our client ", INSERTION.format(format_run(secret, properties)), " pays the rent")
+        return create_word_file(format_styled_table(paragraph))
+
+    assert read_words(create_file('<w:highlight w:val="black"/>')) == ["Our", "client", "pays", "the", "rent"]
+    assert {doubt.reason for doubt in extract_office_text(create_file('<w:color w:val="FFFFFF"/>')).doubts} == {
+        "covered"
+    }
 
 
 @pytest.mark.parametrize(
@@ -188,15 +183,17 @@ def test_illegible_insertion_in_a_styled_table_is_skipped(properties, secret):
         '<v:line style="position:absolute;z-index:1" from="-9pt,7pt" to="400pt,7pt" strokeweight="16pt"/>',
     ],
 )
-def test_text_on_a_black_shape_or_under_a_thick_line_is_skipped(shape):
+def test_text_on_a_black_shape_or_under_a_thick_line_is_doubtful(shape):
     body = format_paragraph(format_picture(shape), "secret") + "<w:p/>" + format_paragraph("Rent")
-    assert read_words(create_word_file(body)) == ["Rent"]
+    assert list_doubts(extract_office_text(create_word_file(body))) == [("covered", "secret")]
 
 
 def test_deletion_does_not_move_text_from_under_a_shape():
     deletion = f'<w:del w:id="1" w:author="A"><w:r><w:delText>{"old " * 90}</w:delText></w:r></w:del>'
     body = format_paragraph(format_picture(BLACK_BAR.format(1)), deletion, "secret") + "<w:p/>"
-    assert read_words(create_word_file(body + format_paragraph("Rent"))) == ["Rent"]
+    assert list_doubts(extract_office_text(create_word_file(body + format_paragraph("Rent")))) == [
+        ("covered", "secret")
+    ]
 
 
 @pytest.mark.parametrize("pattern", ["solid", "pct95"])

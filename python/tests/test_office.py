@@ -3,7 +3,7 @@ import struct
 from pathlib import Path
 
 import pytest
-from document_files import create_open_document, create_word_file, format_paragraph
+from document_files import create_open_document, create_word_file, format_paragraph, list_doubts
 
 from sparsemerge.documents.html import extract_html_text
 from sparsemerge.documents.office import extract_office_text
@@ -192,7 +192,7 @@ def test_illegible_text_is_skipped():
     assert extract_html_text('<b style="color:#fff">secret</b>Rent<i style="background: black">secret').text == "Rent"
 
 
-def test_text_near_the_color_of_its_cell_is_skipped():
+def test_text_near_the_color_of_its_cell_is_skipped_or_doubtful():
     def format_cell(text, color, fill):
         paragraph = format_paragraph((text, f'<w:color w:val="{color}"/>'))
         shading = fill and f'<w:shd w:val="clear" w:fill="{fill}"/>'
@@ -207,7 +207,8 @@ def test_text_near_the_color_of_its_cell_is_skipped():
     word = create_word_file(f"<w:tbl>{table}{rows}</w:tbl><w:p/>", styles=styles)
     rtf = rb"{\rtf1{\colortbl;\red250\green250\blue250;\red0\green0\blue128;}\trowd\clcbpat2\cellx900\cellx1800"
     rtf += rb"\pard\intbl\cf1 Rent\cell secret\cell\row}"
-    assert extract_office_text(word).text == extract_office_text(rtf).text == "Rent"
+    assert extract_office_text(rtf).text == "Rent"
+    assert list_doubts(extract_office_text(word)) == [("covered", "Rent secret"), ("covered", "secret")]
 
 
 def test_smart_art_is_read():

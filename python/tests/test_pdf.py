@@ -1,5 +1,5 @@
 import pytest
-from document_files import PAGE_IMAGE, create_pdf, draw_lines
+from document_files import PAGE_IMAGE, create_pdf, draw_lines, list_doubts
 
 from sparsemerge.documents.hyphenation import join_hyphenated_words
 from sparsemerge.documents.pdf import extract_pdf_text
@@ -108,7 +108,6 @@ def test_hyphens_at_line_ends(lines, expected):
         (PRICE_LINE, "<</Subtype/Redact/Rect[162 750 108 736]>>"),
         (PRICE_LINE, "<</Subtype/Square/IC[0 0 0]/C[0 0 0]/Rect[107 735 163 751]>>"),
         (PRICE_LINE, "<</Subtype/StrikeOut/Rect[0 0 595 842]/QuadPoints[108 750 162 750 108 736 162 736]>>"),
-        (PRICE_LINE + "108 743 m 162 743 l S", ""),
         (PRICE_LINE + "108 736 54 14 re f", ""),
         (PRICE_LINE + "1 g 108 736 54 14 re f", ""),
         ("108 736 54 14 re f " + PRICE_LINE, ""),
@@ -116,12 +115,11 @@ def test_hyphens_at_line_ends(lines, expected):
 )
 def test_redacted_text_is_skipped_and_reported(page, annotation):
     extraction = extract_pdf_text(create_pdf(page, page_entries=f"/Annots[{annotation}]"))
-    assert (extraction.text, list(extraction.omissions)) == ("Pay him today.", ["partly redacted"])
-
-
-@pytest.mark.parametrize("rule", ["108 738.5 54 0.6 re f", "20 743 m 570 743 l S"])
-def test_underlines_and_table_rules_do_not_strike_text(rule):
-    assert read_lines(PRICE_LINE + rule) == ["Pay him 5 million today."]
+    assert (extraction.text, list(extraction.omissions), extraction.doubts) == (
+        "Pay him today.",
+        ["partly redacted"],
+        (),
+    )
 
 
 @pytest.mark.parametrize(
@@ -210,6 +208,7 @@ def test_stamped_scan_is_reported_unless_it_has_ocr_text():
     extraction = extract_pdf_text(create_pdf(stamped, PAGE_IMAGE + "3 Tr " + PRICE_LINE))
     assert extraction.text == "Pay him 5 million today."
     assert extraction.omissions["scanned"].startswith("1 of 2 pages")
+    assert list_doubts(extraction) == [("ocr", extraction.text)]
 
 
 def test_form_labels_that_reach_the_margin_are_kept():

@@ -4,14 +4,12 @@ import io
 
 import pypdfium2
 import pytest
-from document_files import create_pdf, create_word_file, draw_lines, format_paragraph
+from document_files import create_pdf, create_word_file, draw_lines, format_paragraph, list_doubts
 
 from sparsemerge.documents import pdf_visibility
 from sparsemerge.documents.pdf import extract_pdf_text
 from sparsemerge.documents.renderers import convert_with_libreoffice
 
-LINES = draw_lines("Pay secret francs", "and secret marks")
-RULES = "84 743 m 120 743 l", "84 730 m 120 730 l"
 CLAUSES = [f"{index} The tenant shall pay the rent of {index * 137} francs to the landlord" for index in range(45)]
 
 
@@ -20,42 +18,24 @@ def format_stream(content, entries):
 
 
 @pytest.mark.parametrize(
-    ("page", "page_entries"),
+    ("operators", "expected_doubts"),
     [
-        (f"0 1 -1 0 800 0 cm {LINES} {RULES[0]} S {RULES[1]} S", "/Rotate 90"),
-        (f"{LINES} 2 w {RULES[0]} S {RULES[1]} S", ""),
-        (f"{LINES} {RULES[0]} {RULES[1]} S", ""),
-        (f"{LINES} 2 0 0 2 0 0 cm 42 371.3 18 0.4 re 42 364.8 18 0.4 re f", ""),
-        (LINES + "".join(f"q 36 0 0 1 84 {y} cm BI /W 1 /H 1 /CS /G /BPC 8 ID a EI Q " for y in (742.5, 729.5)), ""),
-        (LINES, "/Annots[<</Subtype/Ink/Rect[80 725 125 750]/InkList[[84 742 99 744 120 743][84 730 120 730]]>>]"),
-        (f"{LINES} {RULES[0]} S", "/Annots[<</Subtype/Line/Rect[80 725 125 735]/L[84 730 120 730]>>]"),
+        ("/G gs 1 1 0 RG 10 w 84 743 m 120 743 l S", []),
+        ("/G gs 1 1 0 rg 84 738 36 10 re f", []),
+        ("/G gs 1 0 0 RG 1 w 84 743 m 120 743 l S", [("ink", "Pay secret francs")]),
+        ("/G gs 1 0 0 RG 0.1 0 0 0.1 0 0 cm 10 w 840 7430 m 1200 7430 l S", [("ink", "Pay secret francs")]),
     ],
 )
-def test_struck_text_is_skipped(page, page_entries):
-    extraction = extract_pdf_text(create_pdf(page, page_entries=page_entries))
-    assert (extraction.text, list(extraction.omissions)) == ("Pay francs\nand marks", ["partly redacted"])
-
-
-@pytest.mark.parametrize(
-    ("entries", "operators", "expected_text"),
-    [
-        ("", "/G gs 1 1 0 RG 10 w 84 743 m 120 743 l S", "Pay secret francs"),
-        ("/CA 0.4", "/G gs 1 1 0 RG 10 w 84 743 m 120 743 l S", "Pay secret francs"),
-        ("/IT/InkHighlight", "/G gs 1 1 0 rg 84 738 36 10 re f", "Pay secret francs"),
-        ("/CA 0.4", "/G gs 1 0 0 RG 1 w 84 743 m 120 743 l S", "Pay francs"),
-        ("", "/G gs 1 0 0 RG 0.1 0 0 0.1 0 0 cm 10 w 840 7430 m 1200 7430 l S", "Pay francs"),
-        ("", "6 w 84 743 m 120 743 l S", "Pay francs"),
-    ],
-)
-def test_only_a_wide_translucent_stroke_is_a_highlight(entries, operators, expected_text):
+def test_only_a_wide_stroke_is_a_highlight(operators, expected_doubts):
     resources = "/Resources<</ExtGState<</G<</BM/Multiply>>>>>>"
-    annotation = f"/Subtype/Ink{entries}/Rect[80 735 125 750]/InkList[[84 743 120 743]]/AP<</N 3 0 R>>"
+    annotation = "/Subtype/Ink/Rect[80 735 125 750]/InkList[[84 743 120 743]]/AP<</N 3 0 R>>"
     content = create_pdf(
         draw_lines("Pay secret francs"),
         page_entries=f"/Annots[<<{annotation}>>]",
         extra_object=format_stream(operators, f"/Subtype/Form/BBox[80 735 125 750]{resources}"),
     )
-    assert extract_pdf_text(content).text == expected_text
+    extraction = extract_pdf_text(content)
+    assert (extraction.text, list_doubts(extraction)) == ("Pay secret francs", expected_doubts)
 
 
 def test_cropped_part_of_a_line_is_skipped():
@@ -75,63 +55,29 @@ def paste_scan(text_operators, scan_operators, height_points):
     return output.getvalue()
 
 
-def test_ocr_text_under_its_scan_is_read():
-    assert extract_pdf_text(paste_scan(draw_lines(*CLAUSES), draw_lines(*CLAUSES), 842)).text.splitlines() == CLAUSES
+@pytest.mark.parametrize("line_count", [3, 45])
+@pytest.mark.parametrize(("render_mode", "expected_reason"), [(0, "covered"), (3, "ocr")])
+def test_text_under_a_scan_is_doubtful_because_a_word_may_differ(line_count, render_mode, expected_reason):
+    lines = [clause.replace("francs", "secret") for clause in CLAUSES[:line_count]]
+    content = paste_scan(f"{render_mode} Tr {draw_lines(*lines)}", draw_lines(*CLAUSES[:line_count]), 842)
+    extraction = extract_pdf_text(content)
+    assert extraction.text.splitlines() == lines
+    assert list_doubts(extraction) == [(expected_reason, line) for line in lines]
 
 
-def test_text_under_a_scan_that_covers_a_part_of_it_is_skipped():
+def test_only_the_lines_under_a_pasted_image_are_doubtful():
     content = paste_scan(draw_lines(*CLAUSES), draw_lines(*(clause.upper() for clause in CLAUSES)), 607)
-    assert extract_pdf_text(content).text.splitlines() == CLAUSES[:11]
+    assert list_doubts(extract_pdf_text(content)) == [("covered", clause) for clause in CLAUSES[11:]]
 
 
-def test_text_under_a_scan_with_other_lines_is_skipped():
-    content = paste_scan(draw_lines(*CLAUSES), f"1.15 0 0 1.15 0 -90 cm {draw_lines(*CLAUSES)}", 842)
-    assert extract_pdf_text(content).text == ""
-
-
-def test_text_under_a_scan_with_other_words_on_the_same_lines_is_skipped():
-    content = paste_scan(draw_lines(*CLAUSES), draw_lines(*(clause[::-1] for clause in CLAUSES)), 842)
-    assert extract_pdf_text(content).text == ""
-
-
-def test_only_the_line_that_a_scan_replaces_is_skipped_and_reported():
-    lines = [*CLAUSES[:20], "Accept seventy francs whenever they insist upon another offer", *CLAUSES[21:]]
-    extraction = extract_pdf_text(paste_scan(draw_lines(*lines), draw_lines(*CLAUSES), 842))
-    assert extraction.text.splitlines() == CLAUSES[:20] + CLAUSES[21:]
-    assert "partly redacted" in extraction.omissions
-
-
-def test_ocr_text_beside_its_words_is_read():
-    content = paste_scan(draw_lines(*CLAUSES), f"1 0 0 1 3 0 cm {draw_lines(*CLAUSES)}", 842)
-    assert extract_pdf_text(content).text.splitlines() == CLAUSES
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a word under a scan with the same spaces counts as OCR")
-def test_word_under_a_scan_with_another_word_of_its_width_is_skipped():
-    content = paste_scan(draw_lines(*CLAUSES).replace("francs", "secret"), draw_lines(*CLAUSES), 842)
-    assert "secret" not in extract_pdf_text(content).text
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a short text layer under a scan counts as a stamp")
-def test_short_ocr_text_under_its_scan_is_read():
-    operators = draw_lines(*CLAUSES[:3])
-    assert extract_pdf_text(paste_scan(operators, operators, 842)).text.splitlines() == CLAUSES[:3]
-
-
-def test_short_lines_under_a_scan_of_a_signature_page_are_skipped_and_reported():
-    text_operators = draw_lines(CLAUSES[0], "Price: 900 francs", "Signed: secret Ltd")
-    scan_operators = draw_lines(CLAUSES[0], "Date: 3 March 2020", "Signed: Acme Holding")
-    extraction = extract_pdf_text(paste_scan(text_operators, scan_operators, 842))
-    assert "secret" not in extraction.text
-    assert "scanned" in extraction.omissions
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a displaced line of OCR text counts as covered text")
-def test_ocr_lines_that_are_displaced_from_their_scan_are_read():
-    text_operators = "".join(
-        draw_lines(clause, left=60 if index % 5 else 75, top=740 - 13 * index) for index, clause in enumerate(CLAUSES)
+@pytest.mark.parametrize("render_mode", [0, 3])
+def test_word_that_a_scan_blacks_out_is_skipped(render_mode):
+    content = paste_scan(
+        f"{render_mode} Tr {draw_lines('Pay secret francs')}",
+        draw_lines("Pay secret francs") + "82 736 40 14 re f",
+        842,
     )
-    assert extract_pdf_text(paste_scan(text_operators, draw_lines(*CLAUSES), 842)).text.splitlines() == CLAUSES
+    assert extract_pdf_text(content).text == "Pay francs"
 
 
 def test_shapes_of_a_drawing_are_not_compared_with_one_another(monkeypatch):
@@ -194,8 +140,3 @@ def test_letters_of_an_arabic_ligature_keep_their_order():
 def test_icon_on_a_blank_page_is_no_scan():
     icon = "9 0 0 9 20 770 cm BI /W 1 /H 1 /CS /G /BPC 8 ID a EI"
     assert extract_pdf_text(create_pdf(draw_lines("Rent"), icon)).omissions == {}
-
-
-def test_outline_of_a_glyph_strikes_nothing():
-    outline = "0.3 w 60 739 m 60 749 67 749 67 739 c 60.5 743 m 62 744 64 744 66 743 c S"
-    assert extract_pdf_text(create_pdf(draw_lines("each") + outline)).text == "each"

@@ -24,7 +24,7 @@ def test_expanded_text_from_libreoffice_is_read_as_words(spacing_points, propert
     body = format_paragraph(CLAUSE, run, CLAUSE, properties='<w:jc w:val="both"/>')
     extraction = extract_pdf_text(content := convert_with_libreoffice(create_word_file(body), "pdf", "test"))
     assert (extraction.text.split(), extraction.omissions) == (4 * CLAUSE.split(), {})
-    assert read_characters(content)[0].split() == 4 * CLAUSE.split()
+    assert next(read_characters(content))[0].split() == 4 * CLAUSE.split()
 
 
 @pytest.mark.parametrize("font", ["15px Arial", "italic 13px Times New Roman"])

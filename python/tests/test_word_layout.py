@@ -1,7 +1,7 @@
 """Text of a Word file that is computed or clipped when the file is displayed."""
 
 import pytest
-from document_files import OPEN_XML, create_word_file, format_paragraph
+from document_files import OPEN_XML, create_word_file, format_paragraph, list_doubts
 
 from sparsemerge.documents.office import extract_office_text
 
@@ -32,7 +32,7 @@ def read_body(body):
 def test_overflow_is_skipped_and_reported(format_container):
     extraction = read_body(format_container(OVERFLOWING_PARAGRAPHS) + format_paragraph("Pay in 7 days."))
     assert extraction.text == "Rent is 4.5 million.\nPay in 7 days."
-    assert "partly hidden" in extraction.omissions
+    assert (list(extraction.omissions), extraction.doubts) == (["partly hidden"], ())
 
 
 def test_row_with_a_minimum_height_is_read_whole():
@@ -44,7 +44,8 @@ def test_text_that_fits_is_read_whole_in_any_script(format_container):
     directions = {"किराया प्रति माह": 0, "الإيجار لا يتغير": 1, "שכר דירה 5": 1, "每月租金": 0, "0 office 1.2": 0}
     for text, direction in directions.items():
         paragraph = format_paragraph(text, properties=f'<w:bidi w:val="{direction}"/>')
-        assert read_body(format_container(paragraph)).text == text
+        extraction = read_body(format_container(paragraph))
+        assert (extraction.text, extraction.doubts) == (text, ())
 
 
 def test_text_box_outside_the_page_is_skipped():
@@ -52,12 +53,13 @@ def test_text_box_outside_the_page_is_skipped():
     assert read_body(body).text == "Rent"
 
 
-def test_text_under_a_wrapped_drawing_is_skipped():
+def test_text_under_a_wrapped_drawing_is_doubtful():
     """The lines of a text box do not wrap around a drawing."""
     style = "position:absolute;margin-left:0;margin-top:70pt;width:220pt;height:80pt;z-index:5"
     wrap = '<wrap xmlns="urn:schemas-microsoft-com:office:word" type="square"/>'
     cover = format_paragraph(f'<w:r><w:pict><v:rect style="{style}" fillcolor="black">{wrap}</v:rect></w:pict></w:r>')
-    assert read_body(format_text_box(format_paragraph("secret")) + cover + format_paragraph("Rent")).text == "Rent"
+    extraction = read_body(format_text_box(format_paragraph("secret")) + cover + format_paragraph("Rent"))
+    assert list_doubts(extraction) == [("covered", "secret")]
 
 
 @pytest.mark.parametrize(
@@ -121,6 +123,6 @@ def test_check_boxes_show_their_state():
     assert read_body(format_paragraph(first, " may ", second, " may not")).text == "☐ may ☒ may not"
 
 
-def test_part_of_a_text_box_outside_the_page_is_skipped():
+def test_part_of_a_text_box_outside_the_page_is_doubtful():
     box = format_text_box(format_paragraph("Rent" + " " * 30 + "secret")).replace("margin-left:0", "margin-left:460pt")
-    assert read_body(box + format_paragraph("Tax")).text == "Rent\nTax"
+    assert list_doubts(read_body(box + format_paragraph("Tax"))) == [("covered", "Rent secret")]

@@ -1,7 +1,7 @@
-"""In a rendered document, strike formatting removes only its own text."""
+"""In a rendered document, strike formatting removes only its own text, and any other ink is doubtful."""
 
 import pytest
-from document_files import create_open_document, create_word_file, format_paragraph
+from document_files import create_open_document, create_word_file, format_paragraph, list_doubts
 
 from sparsemerge.documents.office import extract_office_text
 from sparsemerge.documents.renderers import convert_with_libreoffice
@@ -34,7 +34,8 @@ def check_redline(properties, file_format="docx"):
     content = create_word_file(body, styles=STYLES)
     if file_format != "docx":
         content = convert_with_libreoffice(content, file_format, "test")
-    assert extract_office_text(content).text.splitlines() == ["".join(line.split("|")[::2]) for line in lines]
+    extraction = extract_office_text(content)
+    assert (extraction.text.splitlines(), extraction.doubts) == (["".join(line.split("|")[::2]) for line in lines], ())
 
 
 @pytest.mark.parametrize("properties", ["<w:strike/>", "<w:dstrike/>", '<w:rStyle w:val="Old"/>'])
@@ -47,10 +48,10 @@ def test_words_beside_a_strike_are_read_in_a_converted_file(file_format):
     check_redline("<w:strike/>", file_format)
 
 
-@pytest.mark.parametrize("box_points", [(0, 0, 300, 15), (0, 7, 300, 1)], ids=["box", "line"])
-def test_covered_words_are_skipped_although_they_are_also_struck(box_points):
+@pytest.mark.parametrize(("box_points", "reason"), [((0, 0, 300, 15), "covered"), ((0, 7, 300, 1), "ink")])
+def test_covered_words_are_doubtful_although_they_are_also_struck(box_points, reason):
     body = format_redline("Rent is |secret 30|45.") + format_redline("secret |30|45", shape=format_shape(*box_points))
-    assert extract_office_text(create_word_file(body)).text == "Rent is 45."
+    assert (reason, "secret 3045") in list_doubts(extract_office_text(create_word_file(body)))
 
 
 @pytest.fixture
@@ -59,7 +60,7 @@ def ignore_conditional_formatting(monkeypatch):
 
 
 @pytest.mark.usefixtures("ignore_conditional_formatting")
-def test_strike_that_only_the_rendering_shows_is_skipped():
+def test_strike_that_only_the_rendering_shows_is_doubtful():
     """The markup's text includes the header row, because conditional table formatting is not resolved."""
     styles = (
         '<w:style w:type="table" w:styleId="Old"><w:name w:val="Old"/>'
@@ -69,7 +70,7 @@ def test_strike_that_only_the_rendering_shows_is_skipped():
     properties = '<w:tblPr><w:tblStyle w:val="Old"/><w:tblLook w:val="0020" w:firstRow="1"/></w:tblPr>'
     body = f'<w:tbl>{properties}<w:tblGrid><w:gridCol w:w="4000"/></w:tblGrid>{rows}</w:tbl>'
     content = create_word_file(body + format_paragraph(format_shape(0, 400, 10, 10)), styles=styles)
-    assert extract_office_text(content).text == "Rent"
+    assert list_doubts(extract_office_text(content)) == [("ink", "secret")]
 
 
 def test_words_beside_a_black_highlight_are_read():
@@ -96,7 +97,7 @@ def test_tracked_replacement_in_a_note_is_accepted(kind):
 
 
 def read_struck_header_row(row_text, redline, page_header_text=""):
-    """Returns the text of a table whose style strikes `row_text`, followed by the paragraph `redline`."""
+    """Reads a table whose style strikes `row_text`, followed by the paragraph `redline`."""
     styles = (
         '<w:style w:type="table" w:styleId="Old"><w:name w:val="Old"/>'
         '<w:tblStylePr w:type="firstRow"><w:rPr><w:strike/></w:rPr></w:tblStylePr></w:style>'
@@ -106,7 +107,7 @@ def read_struck_header_row(row_text, redline, page_header_text=""):
     body = f'<w:tbl>{properties}<w:tblGrid><w:gridCol w:w="4000"/></w:tblGrid>{rows}</w:tbl>'
     body += format_redline(redline, shape=format_shape(0, 400, 10, 10))
     body += '<w:sectPr><w:headerReference w:type="default" r:id="header"/></w:sectPr>'
-    return extract_office_text(create_word_file(body, styles=styles, header=format_redline(page_header_text))).text
+    return extract_office_text(create_word_file(body, styles=styles, header=format_redline(page_header_text)))
 
 
 @pytest.mark.parametrize(
@@ -117,12 +118,12 @@ def read_struck_header_row(row_text, redline, page_header_text=""):
     ],
 )
 @pytest.mark.usefixtures("ignore_conditional_formatting")
-def test_strike_that_only_the_rendering_shows_is_skipped_if_its_text_is_also_struck_elsewhere(row_text, redline):
-    assert read_struck_header_row(row_text, redline) == "Rent\n" + "".join(redline.split("|")[::2])
+def test_strike_that_only_the_rendering_shows_is_doubtful_if_its_text_is_also_struck_elsewhere(row_text, redline):
+    assert ("ink", row_text) in list_doubts(read_struck_header_row(row_text, redline))
 
 
 def test_strike_that_only_the_rendering_shows_is_skipped_if_the_page_header_has_its_text():
-    assert read_struck_header_row("Acme", "Signed by |Acme|Beta.", "Lease of Acme") == "Rent\nSigned by Beta."
+    assert read_struck_header_row("Acme", "Signed by |Acme|Beta.", "Lease of Acme").text == "Rent\nSigned by Beta."
 
 
 @pytest.mark.parametrize(
@@ -145,34 +146,6 @@ def test_open_document_field_is_skipped_only_if_it_is_struck(field, line_style):
     body = f'<text:p>Rent <text:span text:style-name="S">{field}</text:span> Beta</text:p>'
     expected_words = ["Rent", "Acme", "Beta"] if line_style == "none" else ["Rent", "Beta"]
     assert extract_office_text(create_open_document(body, style)).text.split() == expected_words
-
-
-def test_number_of_a_struck_rtf_paragraph_is_skipped():
-    numbering = (
-        '<w:abstractNum w:abstractNumId="0"><w:lvl w:ilvl="0"><w:start w:val="1"/><w:numFmt w:val="decimal"/>'
-        '<w:lvlText w:val="%1."/></w:lvl></w:abstractNum><w:num w:numId="1"><w:abstractNumId w:val="0"/></w:num>'
-    )
-    properties = '<w:numPr><w:ilvl w:val="0"/><w:numId w:val="1"/></w:numPr><w:rPr><w:strike/></w:rPr>'
-    body = format_paragraph(("secret", "<w:strike/>"), properties=properties) + format_paragraph("Rent")
-    content = convert_with_libreoffice(create_word_file(body, numbering=numbering), "rtf", "test")
-    assert extract_office_text(content).text == "Rent"
-
-
-def format_rtf_item(number, runs):
-    return rb"{\listtext\pard\plain %d.\tab}\ls1 %s" % (number, runs)
-
-
-@pytest.mark.parametrize("control_word", [rb"\strike", rb"\striked1", rb"\v", rb"\deleted", rb"\fs2"])
-def test_number_of_an_rtf_paragraph_is_skipped_only_with_all_of_its_text(control_word):
-    omitted_run = b"{%s secret}" % control_word
-    items = [omitted_run, omitted_run + b"Rent", b""]
-    body = b"".join(rb"\pard%s\par" % format_rtf_item(*item) for item in enumerate(items, start=1))
-    body += rb"\trowd\cellx3000\cellx6000\pard\intbl%s\cell\pard\intbl Tax\cell\row" % format_rtf_item(4, omitted_run)
-    extraction = extract_office_text(rb"{\rtf1%s\pard 5.\tab%s\par}" % (body, omitted_run))
-    assert (extraction.text.split(), list(extraction.omissions)) == (
-        ["2.", "Rent", "3.", "Tax", "5."],
-        ["partly hidden"],
-    )
 
 
 @pytest.mark.parametrize(
@@ -244,9 +217,9 @@ def test_table_style_strikes_all_header_rows():
 
 @pytest.mark.parametrize(
     ("shading", "expected"),
-    [("", "Rent note"), ('<w:shd w:val="clear" w:fill="auto"/>', "Rent")],
+    [("", []), ('<w:shd w:val="clear" w:fill="auto"/>', [("covered", "Rent note")])],
 )
-def test_white_text_is_skipped_if_its_cell_clears_the_fill_of_the_table_style(shading, expected):
+def test_white_text_is_doubtful_if_its_cell_clears_the_fill_of_the_table_style(shading, expected):
     styles = (
         '<w:style w:type="table" w:styleId="Blue"><w:name w:val="Blue"/><w:tblStylePr w:type="firstRow">'
         '<w:tcPr><w:shd w:val="clear" w:fill="4472C4"/></w:tcPr></w:tblStylePr></w:style>'
@@ -257,7 +230,7 @@ def test_white_text_is_skipped_if_its_cell_clears_the_fill_of_the_table_style(sh
         '<w:tblGrid><w:gridCol w:w="6000"/></w:tblGrid>'
         f"<w:tr><w:tc><w:tcPr>{shading}</w:tcPr>{paragraph}</w:tc></w:tr></w:tbl>"
     )
-    assert extract_office_text(create_word_file(body, styles=styles)).text == expected
+    assert list_doubts(extract_office_text(create_word_file(body, styles=styles))) == expected
 
 
 def test_table_style_strikes_no_nested_table():
@@ -270,10 +243,10 @@ def test_words_beside_tiny_text_are_read(file_format):
     check_redline('<w:sz w:val="2"/>', file_format)
 
 
-def test_covered_words_are_skipped_although_they_are_also_illegible_elsewhere():
+def test_covered_words_are_doubtful_although_they_are_also_illegible_elsewhere():
     body = format_redline("|secret|", BLACK_HIGHLIGHT) + format_paragraph("Rent") + format_paragraph("")
     body += format_redline("secret", shape=format_shape(0, 0, 300, 15))
-    assert extract_office_text(create_word_file(body)).text == "Rent"
+    assert list_doubts(extract_office_text(create_word_file(body))) == [("covered", "secret")] * 2
 
 
 def read_black_highlight_before(markup, **parts):
@@ -292,7 +265,6 @@ def test_word_between_a_black_highlight_and_a_note_reference_is_read():
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the illegible run has another context in the rendering")
 def test_word_between_a_black_highlight_and_an_outdated_field_is_read():
     field = '<w:fldSimple w:instr="PAGE"><w:r><w:t>7</w:t></w:r></w:fldSimple>'
     assert "within 45 days" in read_black_highlight_before(field)
@@ -305,7 +277,7 @@ def test_word_beside_a_black_highlight_is_read_if_the_page_header_repeats_both()
     assert extract_office_text(create_word_file(body, header=paragraph)).text == "Pay within 45 days."
 
 
-def test_white_text_is_skipped_although_the_region_of_the_whole_table_has_a_fill():
+def test_white_text_is_doubtful_although_the_region_of_the_whole_table_has_a_fill():
     styles = (
         '<w:style w:type="table" w:styleId="Blue"><w:name w:val="Blue"/><w:tblStylePr w:type="wholeTable">'
         '<w:tcPr><w:shd w:val="clear" w:fill="4472C4"/></w:tcPr></w:tblStylePr></w:style>'
@@ -315,4 +287,4 @@ def test_white_text_is_skipped_although_the_region_of_the_whole_table_has_a_fill
         '<w:tbl><w:tblPr><w:tblStyle w:val="Blue"/></w:tblPr><w:tblGrid><w:gridCol w:w="6000"/></w:tblGrid>'
         f"<w:tr><w:tc>{paragraph}</w:tc></w:tr></w:tbl>"
     )
-    assert extract_office_text(create_word_file(body, styles=styles)).text == "Rent"
+    assert list_doubts(extract_office_text(create_word_file(body, styles=styles))) == [("covered", "Rent secret")]

@@ -21,26 +21,20 @@ LIBREOFFICE_SIGNATURE, SIGNATURE_OFFSET = b"Caolan80", 0x22
 OPERAND_BYTES = (1, 1, 2, 4, 2, 2, None, 3)
 
 
-def is_saved_by_libreoffice(content: bytes) -> bool:
-    """Reports whether the file may have a deleted field without a mark. Word marks each deleted character."""
-    try:
-        with olefile.OleFileIO(io.BytesIO(content)) as storage:
-            return bool(storage.openstream("WordDocument").read().startswith(LIBREOFFICE_SIGNATURE, SIGNATURE_OFFSET))
-    except (OSError, ValueError, IndexError, struct.error):
-        return True
+def erase_deleted_text(content: bytes) -> tuple[bytes, bool]:
+    """Replaces each deleted printable character by an optional hyphen. Other and damaged files stay unchanged.
 
-
-def erase_deleted_text(content: bytes) -> bytes:
-    """Replaces each deleted printable character by an optional hyphen. Other and damaged files stay unchanged."""
+    Also reports whether a deleted field may remain. Word marks each deleted character, but LibreOffice does not.
+    """
     try:
         with olefile.OleFileIO(file := io.BytesIO(content), write_mode=True) as storage:
             document = bytearray(storage.openstream("WordDocument").read())
             version, flags = struct.unpack_from("<2xH6xH", document)
             if version < MINIMUM_VERSION or flags & ENCRYPTION_FLAG:
-                return content
+                return content, False
             table = storage.openstream("1Table" if flags & SECOND_TABLE_FLAG else "0Table").read()
             if not (deletions := list(_list_deleted_ranges(document, table))):
-                return content
+                return content, False
             is_deleted = numpy.zeros(len(document), bool)
             for start, end in deletions:
                 is_deleted[start:end] = True
@@ -48,9 +42,9 @@ def erase_deleted_text(content: bytes) -> bytes:
                 codes = numpy.frombuffer(document, f"<u{width}", count, start)
                 codes[is_deleted[start : start + count * width : width] & (codes >= ord(" "))] = OPTIONAL_HYPHEN
             storage.write_stream("WordDocument", bytes(document))
-            return file.getvalue()
+            return file.getvalue(), document.startswith(LIBREOFFICE_SIGNATURE, SIGNATURE_OFFSET)
     except (OSError, ValueError, IndexError, struct.error):  # LibreOffice repairs or refuses it.
-        return content
+        return content, False
 
 
 def _list_deleted_ranges(document: bytearray, table: bytes) -> Iterator[tuple[int, int]]:

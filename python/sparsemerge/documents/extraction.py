@@ -9,6 +9,15 @@ from tinycss2.color3 import RGBA, parse_color
 MAXIMUM_TINY_POINTS = 2
 # Text is legible if it differs from its background by this much, of 255, in red, green or blue.
 MINIMUM_CONTRAST = 40
+# The reasons for which a file is quarantined.
+REASONS = {
+    "ink": "a line, a picture or another character crosses the text, and may strike it through",
+    "covered": "the text is in the file, but a picture or shape may cover it, or it is illegible",
+    "ocr": "the text is an invisible layer on an image, which may show other words",
+    "script": "the page has a script, which is not run and may hide any text",
+    "style-sheet": "the page has a remote or missing style sheet, which may hide any text",
+    "deleted": "the conversion of the file may keep a list number or a field of its deleted or hidden text",
+}
 ROMAN_NUMERALS = {1000: "m", 900: "cm", 500: "d", 400: "cd", 100: "c", 90: "xc", 50: "l", 40: "xl"}
 ROMAN_NUMERALS |= {10: "x", 9: "ix", 5: "v", 4: "iv", 1: "i"}
 
@@ -26,11 +35,11 @@ class Problem:
 
 
 class Doubt(NamedTuple):
-    """A `passage` of a document's text that may be hidden or struck. It is "" if `reason` concerns the whole text."""
+    """A `passage` that may be hidden or struck, or "" for the whole text. `reason` is one of REASONS."""
 
     reason: str
     passage: str = ""
-    location: str = ""
+    page_number: int | None = None
 
 
 @dataclasses.dataclass(frozen=True)

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import lxml.html
+import pypdfium2
 from inscriptis.css_profiles import CSS_PROFILES
 from inscriptis.html_engine import Inscriptis
 from inscriptis.model.config import ParserConfig
@@ -13,10 +14,10 @@ from lxml.html import HtmlElement, builder
 from turbohtml.etree import document_fromstring, to_lxml_html
 
 from sparsemerge.documents.decoding import extract_decoded_text
-from sparsemerge.documents.extraction import Extraction, describe_hidden_text, format_list_number
-from sparsemerge.documents.html_resources import OMITTED_WORD, ResourceEmbedder
-from sparsemerge.documents.html_styles import HIDING_DECLARATION, Styles, compute_styles, remove_revealing_styles
-from sparsemerge.documents.html_suspects import list_script_effects, list_suspect_elements, reveal_page
+from sparsemerge.documents.extraction import Doubt, Extraction, describe_hidden_text, format_list_number
+from sparsemerge.documents.html_resources import FONT_SERVICE_URL, OMITTED_WORD, ResourceEmbedder, list_style_links
+from sparsemerge.documents.html_styles import HIDING_DECLARATION, Styles, compute_styles
+from sparsemerge.documents.package import remove_elements
 from sparsemerge.documents.pdf import extract_pdf_text
 from sparsemerge.documents.renderers import print_with_chromium
 from sparsemerge.documents.symbol_fonts import decode_symbols
@@ -33,6 +34,13 @@ HIDDEN_ELEMENTS = (
     " | //option[not(@selected)][preceding-sibling::option or not(parent::select) or ../option/@selected]"
     " | //*[starts-with(@class, 'msocom') or contains(@style, 'mso-element:comment')]"
 )
+# Scripts other than JSON data, and the handlers that need no action of the reader.
+SCRIPTS = lxml.etree.XPath(
+    "//script[not(contains(@type, 'json'))] | //@srcdoc | //@src[starts-with(translate(., 'JAVSCRIPT ', 'javscript'), "
+    "'javascript:')] | //@*[starts-with(name(), 'on')][not(contains(name(), 'click') or contains(name(), 'mouse'))]"
+)
+# A page can hide itself until its script has run, as a protection against framing does.
+REVEALING_STYLE = ";visibility:visible!important;opacity:1!important;display:block!important"
 # The width equals that of Chromium's window.
 PRINT_STYLE = """@page { size: 1280px 1600px !important; margin: 0 !important }
 * { print-color-adjust: exact !important; font-variant-ligatures: none !important; transition: none !important;
@@ -51,28 +59,39 @@ def extract_html_text(markup: str, path: Path | None = None) -> Extraction:
     # lxml's own parser ends an inline element such as <s> at a paragraph inside it, and a browser's does not.
     root: Any = to_lxml_html(document_fromstring(_remove_column_markers(markup)))
     base_reference = root.xpath("string(//base/@href)")
-    reveal_page(script_effects := list_script_effects(root))
-    suspect_elements = list_suspect_elements(root, script_effects)
+    has_scripts = bool(SCRIPTS(root))
+    for element in root.xpath("/html | /html/body") if has_scripts else ():
+        element.set("style", element.get("style", "") + REVEALING_STYLE)
+    remove_elements(root, root.xpath("//noscript//style | //noscript//link"))  # A browser with scripts ignores them.
     lxml.etree.strip_elements(root, "script", "title", "meta", "base", with_tail=False)
-    for sheet in root.xpath("//noscript//style"):
-        sheet.text = remove_revealing_styles(sheet.text or "")
-    hidden_count = sum(map(_remove_element, [*root.xpath(HIDDEN_ELEMENTS), *suspect_elements]))
+    hidden_count = sum(map(_remove_element, root.xpath(HIDDEN_ELEMENTS)))
+    sheets = [link.get("href") for link in list_style_links(root, is_remote=True) if link.get("media") != "print"]
     if styles := compute_styles(root):
         for element, style in styles.items():
             if any(HIDING_DECLARATION.match(":".join(item)) for item in style.items()):
                 hidden_count += _remove_element(element)
-        return Extraction(_convert_to_text(root, styles), describe_hidden_text(hidden_count))
+        doubts = _list_doubts(has_scripts, sheets)
+        return Extraction(_convert_to_text(root, styles), describe_hidden_text(hidden_count), doubts=doubts)
     # Hidden and clipped text is not in the PDF, so the PDF reader cannot count it.
     character_count = _count_characters(root)
     (embedder := ResourceEmbedder(path)).embed_resources(root, base_reference)
-    printed = extract_pdf_text(_print_page(root, DOCTYPE.findall(markup)[0]), has_running_lines=False)
+    printed = extract_pdf_text(content := _print_page(root, DOCTYPE.findall(markup)[0]), has_running_lines=False)
     own_text = printed.text.replace(OMITTED_WORD, "")
     omissions = describe_hidden_text(hidden_count + max(0, character_count - sum(map(len, own_text.split()))))
     # The count of hidden characters already includes the redacted ones.
     omissions |= {kind: detail for kind, detail in printed.omissions.items() if kind != "partly redacted"}
     if own_text != printed.text:
         omissions["partly unsupported"] = "the words that a linked style sheet adds are skipped; save the page as PDF"
-    return Extraction(own_text, omissions, tuple(sorted(embedder.paths)))
+    doubts = _list_doubts(has_scripts, sheets + embedder.missing_sheets)
+    with pypdfium2.PdfDocument(content) as document:  # print_layout.js sets the title.
+        doubts += (Doubt("covered"),) * (document.get_metadata_value("Title") == "overlay")
+    doubts += tuple(Doubt(doubt.reason, doubt.passage.replace(OMITTED_WORD, "")) for doubt in printed.doubts)
+    return Extraction(own_text, omissions, tuple(sorted(embedder.paths)), embedder.digest.digest(), doubts)
+
+
+def _list_doubts(has_scripts: bool, missing_sheets: list[str]) -> tuple[Doubt, ...]:
+    has_unknown_styles = not all(map(FONT_SERVICE_URL.match, missing_sheets))
+    return (Doubt("script"),) * has_scripts + (Doubt("style-sheet"),) * has_unknown_styles
 
 
 def _remove_column_markers(markup: str) -> str:

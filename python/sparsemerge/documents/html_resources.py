@@ -5,6 +5,7 @@ visible, but adds none: SVG images are not loaded, and the words that a linked s
 """
 
 import base64
+import hashlib
 import re
 import urllib.parse
 from pathlib import Path
@@ -17,6 +18,9 @@ from tinycss2.serializer import serialize_string_value
 
 # Of all files of one page. A file counts once per reference.
 MAXIMUM_EMBEDDED_BYTES = 64 << 20
+REMOTE_URL = re.compile(r"(?i)\s*(https?:|ftp:|//)")
+# The style sheets of these services only define fonts.
+FONT_SERVICE_URL = re.compile(r"\s*(https?:|file:)?//(fonts\.(googleapis\.com|bunny\.net)|use\.typekit\.net)/")
 # It replaces each word that a linked style sheet generates.
 OMITTED_WORD = "¤¤"
 # The strings of these properties and descriptors are displayed.
@@ -27,29 +31,28 @@ TEXT_PROPERTY = re.compile(
 WORD_HIDING_DECLARATION = re.compile(r"(?i)mso-hide\s*:\s*all(\s*!\s*important)?")
 
 
-def list_style_links(root: HtmlElement) -> list[HtmlElement]:
-    """Returns the `link` elements that apply a local style sheet."""
+def list_style_links(root: HtmlElement, is_remote: bool = False) -> list[HtmlElement]:
+    """Returns the `link` elements that apply a local style sheet, or else a remote one."""
     return [
         link
         for link in root.iter("link")
         if {"stylesheet"} == {"stylesheet", "alternate"}.intersection(link.get("rel", "").lower().split())
         and link.get("disabled") is None
-        and not is_remote(link.get("href", ""))
+        and bool(REMOTE_URL.match(link.get("href", ""))) == is_remote
     ]
 
 
-def is_remote(url: str) -> bool:
-    """Reports whether `url` needs the network."""
-    return bool(re.match(r"(?i)\s*(https?:|ftp:|//)", url))
-
-
 class ResourceEmbedder:
-    """Rewrites one page, whose file is `page_path`. `paths` are the linked files, including the missing ones."""
+    """Rewrites one page, whose file is `page_path`. `paths` are the linked files, including the missing ones.
+
+    `digest` identifies their content, and `missing_sheets` has the URL of each style sheet that is remote or absent.
+    """
 
     def __init__(self, page_path: Path | None) -> None:
         self._page_url = page_path.absolute().as_uri() if page_path else "about:blank"
         self._remaining_bytes = MAXIMUM_EMBEDDED_BYTES
         self.paths: set[Path] = set()
+        self.digest, self.missing_sheets = hashlib.sha256(), list[str]()
 
     def embed_resources(self, root: HtmlElement, base_reference: str) -> None:
         """Replaces links by data URLs. `base_reference` is the `href` of the page's `base` element, or ""."""
@@ -66,30 +69,35 @@ class ResourceEmbedder:
             link.set("href", self._embed_style_sheet(link.get("href", ""), base_url, ()))
             link.attrib.pop("integrity", None)
 
-    def _read_file(self, url: str) -> bytes:
-        """Returns b"" unless `url` is a readable local file."""
+    def _read_file(self, url: str) -> bytes | None:
+        """Returns None unless `url` is a readable local file."""
         if not url.lower().startswith("file:") or (parts := urllib.parse.urlsplit(url)).netloc not in ("", "localhost"):
-            return b""
+            return None
         try:
             path = _match_letter_case(Path(urllib.parse.unquote(parts.path, errors="surrogateescape")))
             self.paths.add(path)
-            content = path.read_bytes() if path.is_file() and path.stat().st_size <= self._remaining_bytes else b""
+            if not path.is_file() or path.stat().st_size > self._remaining_bytes:
+                return None
+            content = path.read_bytes()
         except (OSError, ValueError):
-            return b""
+            return None
         self._remaining_bytes -= len(content)
+        self.digest.update(hashlib.sha256(content).digest())
         return content
 
     def _embed_image(self, reference: str, base_url: str, is_linked: bool = False) -> str:
         """Also embeds a font. Chromium detects these and raster formats by their content, but never SVG."""
         if reference.lower().startswith("data:"):
             return "data:," if is_linked and "xml" in reference.partition(",")[0].lower() else reference
-        return _format_data_url("image/png", self._read_file(_join_url(base_url, reference)))
+        return _format_data_url("image/png", self._read_file(_join_url(base_url, reference)) or b"")
 
     def _embed_style_sheet(self, reference: str, base_url: str, importers: tuple[str, ...]) -> str:
         url = _join_url(base_url, reference)
         if url.startswith("data:") and not importers:
             return url
-        source, _ = decode_stylesheet_bytes(b"" if url in importers else self._read_file(url))
+        if (content := b"" if url in importers else self._read_file(url)) is None:
+            self.missing_sheets.append(url)
+        source, _ = decode_stylesheet_bytes(content or b"")
         return _format_data_url("text/css;charset=utf-8", self._rewrite_css(source, url, (*importers, url)).encode())
 
     def _rewrite_css(self, source: str, url: str, importers: tuple[str, ...] = ()) -> str:

@@ -10,7 +10,7 @@ import tinycss2
 from lxml.html import HtmlElement
 
 from sparsemerge.documents.extraction import MINIMUM_CONTRAST, parse_opaque_color
-from sparsemerge.documents.html_resources import list_style_links
+from sparsemerge.documents.html_resources import FONT_SERVICE_URL, list_style_links
 
 # Properties that override one another share a name.
 PROPERTY_NAMES = {"background-color": "background", "list-style-type": "list-style", "font": "font-size"}
@@ -33,9 +33,10 @@ HIDING_DECLARATION = re.compile(
 # These may add words or numbers, or cover the text of other elements.
 OVERLAY_DECLARATION = re.compile(r"content:(?!none|normal).*[^\W_]|position:(absolute|fixed)")
 SELECTOR_NAME = re.compile(r"[.#]([\w-]+)")
-# These do not change what an offline browser displays on a screen.
+# These do not change which text a browser displays on a screen.
 IGNORED_RULE = re.compile(
-    r"@(font-face|page|list|charset|namespace|media print$|import.*(https?:|[\"'(])//)", re.IGNORECASE
+    rf"@(font-face|page|list|charset|namespace|media print$|import (url\()?\W?{FONT_SERVICE_URL.pattern})",
+    re.IGNORECASE,
 )
 
 # Maps an element to the values that it does not inherit, in lowercase.
@@ -81,27 +82,6 @@ def compute_styles(root: HtmlElement) -> Styles | None:
             return None
         styles[element] = values
     return styles
-
-
-def remove_revealing_styles(source: str) -> str:
-    """Reduces a style sheet of `noscript` to what hides text, so that text must be visible with and without scripts.
-
-    Rules for the whole page stay, because they undo a style that hides it until its scripts have loaded.
-    """
-    parts = []
-    for item in tinycss2.parse_blocks_contents(source, skip_comments=True, skip_whitespace=True):
-        if item.type == "declaration":
-            name, value = PROPERTY_NAMES.get(item.lower_name, item.lower_name), _serialize_tokens(item.value).lower()
-            if HIDING_DECLARATION.match(f"{name}:{value}") or _may_hide_text(name, value):
-                parts.append(f"{item.serialize()};")
-        elif item.type != "error":
-            prelude = _serialize_tokens(item.prelude)
-            if item.content is None or prelude in ("html", "body"):
-                parts.append(item.serialize())
-            else:
-                keyword = f"@{item.at_keyword} " if item.type == "at-rule" else ""
-                parts.append(f"{keyword}{prelude}{{{remove_revealing_styles(_serialize_tokens(item.content))}}}")
-    return "".join(parts)
 
 
 @functools.lru_cache(maxsize=1024)

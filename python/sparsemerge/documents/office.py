@@ -1,17 +1,18 @@
 """Reads word-processor files. LibreOffice converts every other format to .docx, so that there is one reader."""
 
+import dataclasses
 import re
 from pathlib import Path
 
 from lxml import etree
 
 from sparsemerge.documents.binary_word import erase_deleted_text
-from sparsemerge.documents.extraction import Extraction
+from sparsemerge.documents.extraction import Doubt, Extraction
 from sparsemerge.documents.html import extract_html_file
 from sparsemerge.documents.open_document import remove_undisplayed_content
 from sparsemerge.documents.package import WORD_NAMESPACE, Package, W, compile_xpath, remove_elements
 from sparsemerge.documents.renderers import convert_with_libreoffice
-from sparsemerge.documents.rtf import prepare_rtf
+from sparsemerge.documents.rtf import DELETION_WORD, LABEL_START, prepare_rtf
 from sparsemerge.documents.word import WordReader
 from sparsemerge.documents.word_properties import Properties, Styles, is_marked_hidden, is_tiny, lacks_contrast
 
@@ -25,7 +26,7 @@ WORD_2003_DELETIONS = compile_xpath("//*[@w:type = 'Word.Deletion'][.//w:r]")
 
 def extract_office_text(content: bytes, path: Path | None = None) -> Extraction:
     """Returns the visible body, followed by its notes. The format is that of `content`, as it is for Word."""
-    hidden_count = 0
+    hidden_count, has_labels, has_remnants = 0, False, False
     if content.startswith(b"PK"):
         if (package := Package(content)).parse_part("content.xml") is None:
             return WordReader(package).extract_text()
@@ -35,13 +36,19 @@ def extract_office_text(content: bytes, path: Path | None = None) -> Extraction:
     elif not LEGACY_SIGNATURE.match(content):
         raise ValueError("it is damaged, or is not a Word, OpenDocument, RTF or WordPerfect file")
     elif match := RTF_SIGNATURE.match(content):
+        # The stored number of a deleted or hidden paragraph cannot be told from typed text after the conversion.
+        has_labels = bool(LABEL_START.search(content))
+        has_remnants = has_labels and bool(DELETION_WORD.search(content))
         content = prepare_rtf(content[match.end() :])
     elif b"<?xml" in content[:16]:
         content, hidden_count = _prepare_word_2003_xml(content)
     else:  # Only LibreOffice's own format keeps all the deletions that it imports.
-        content = erase_deleted_text(content) if content.startswith(b"\xd0") else content
+        content, has_remnants = erase_deleted_text(content) if content.startswith(b"\xd0") else (content, False)
         content, hidden_count = remove_undisplayed_content(convert_with_libreoffice(content, "odt", "read it"), content)
-    return WordReader(Package(convert_with_libreoffice(content, "docx", "read it")), hidden_count).extract_text(content)
+    package = Package(convert_with_libreoffice(content, "docx", "read it"))
+    extraction = WordReader(package, hidden_count).extract_text(content)
+    has_remnants |= has_labels and "partly hidden" in extraction.omissions
+    return dataclasses.replace(extraction, doubts=extraction.doubts + (Doubt("deleted"),) * has_remnants)
 
 
 def _prepare_word_2003_xml(content: bytes) -> tuple[bytes, int]:

@@ -5,7 +5,6 @@ import functools
 
 from lxml import etree
 
-from sparsemerge.documents.binary_word import is_saved_by_libreoffice
 from sparsemerge.documents.package import Package, remove_elements
 from sparsemerge.documents.pdf import read_characters
 from sparsemerge.documents.renderers import convert_with_libreoffice
@@ -22,12 +21,6 @@ HIDDEN_ELEMENTS = compile_xpath(
     " | //text:hidden-paragraph[not(@text:is-hidden = 'false')]/ancestor::*[self::text:p or self::text:h][1]"
 )
 CONDITIONAL_SECTIONS = compile_xpath("//text:section[@text:display = 'condition'][not(@text:is-hidden)]")
-# In a .doc file that LibreOffice has saved, a field inside a deletion is not marked as deleted.
-FIELDS_BETWEEN_DELETIONS = compile_xpath(
-    "//text:change/following-sibling::node()[1][following-sibling::node()[1]/self::text:change]"
-    "[self::* and not(.//text()[parent::text:span or parent::text:a])][normalize-space()]"
-    "[not(descendant-or-self::text:note)]"
-)
 # The export ignores the character formatting of these fields, and whether the text of a shape is hidden.
 FIELDS = compile_xpath("//text:placeholder | //text:drop-down | //text:text-input")
 SHAPE_CONTENT = compile_xpath("//drawing:*[not(self::drawing:text-box)]/text:*/descendant-or-self::*")
@@ -66,10 +59,9 @@ def remove_undisplayed_content(content: bytes, original: bytes | None = None) ->
         style, kind = (get_text_property(element, f"{STYLE}text-line-through-{name}") for name in ("style", "type"))
         return style not in (None, "none") and kind != "none"
 
-    hidden_elements = FIELDS_BETWEEN_DELETIONS(root) if original and is_saved_by_libreoffice(original) else []
     remove_elements(root, changes := TRACKED_CHANGES(root))
     fields = [field for field in FIELDS(root) if is_hidden(field) or is_struck(field)]
-    hidden_elements += [*HIDDEN_ELEMENTS(root), *fields, *_find_hidden_sections(package, root)]
+    hidden_elements = [*HIDDEN_ELEMENTS(root), *fields, *_find_hidden_sections(package, root)]
     hidden_count = sum(len(text) for element in hidden_elements for text in element.itertext())
     remove_elements(root, hidden_elements)
     for element in filter(is_hidden, SHAPE_CONTENT(root)):
@@ -89,5 +81,5 @@ def _find_hidden_sections(package: Package, root: etree._Element) -> list[etree.
     for index, section in enumerate(CONDITIONAL_SECTIONS(marked_root := copy.deepcopy(root))):
         etree.SubElement(section, f"{TEXT}p").text = f"Q{index}Q"
     content = package.replace_parts({"content.xml": etree.tostring(marked_root)})
-    text, _, _ = read_characters(convert_with_libreoffice(content, "pdf", "lay it out"))
+    text = "".join(page for page, _ in read_characters(convert_with_libreoffice(content, "pdf", "lay it out")))
     return [section for index, section in enumerate(sections) if f"Q{index}Q" not in text]

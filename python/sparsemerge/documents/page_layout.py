@@ -14,10 +14,6 @@ LABELED_PAGE_NUMBER = re.compile(rf"{DASH} ?{NUMBER} ?{DASH}|\W*(?i:page) ?\W? ?
 FIELD_SEPARATOR = re.compile(rf" (?:[|•·]|{DASH}) (?=Page)")
 MARGIN_FRACTION, MAXIMUM_RUNNING_ROWS = 0.15, 4
 MINIMUM_COLUMN_WORDS = 3
-# In units of the font's height. In a redline, the struck number of the earlier version precedes a page number.
-MAXIMUM_HIDDEN_NUMBER_WIDTH = 2
-# In units of the font's height. It exceeds the gap between double-spaced lines.
-MAXIMUM_LINE_GAP = 1.75
 
 
 class Fragment(NamedTuple):
@@ -45,10 +41,11 @@ class Fragment(NamedTuple):
 
 @dataclasses.dataclass
 class Page:
-    """A page's box, and its fragments in drawing order."""
+    """A page's box, and its fragments in drawing order, and the reasons for which some of them are doubtful."""
 
     bounds: Fragment
     fragments: list[Fragment]
+    reasons: dict[Fragment, set[str]]
 
     def insert_fragment(self, fragment: Fragment) -> None:
         """Inserts `fragment` after the last one to its left, or else at the end."""
@@ -119,11 +116,8 @@ def _group_rows(fragments: list[Fragment]) -> list[list[Fragment]]:
 def _is_separated(first: Fragment, second: Fragment) -> bool:
     """Reports whether the vertical gap or the difference in size exceeds that between the lines of a paragraph."""
     smaller, larger = sorted((first.height_points, second.height_points))
-    return _compute_gap(first, second) > (0.7 if larger < 1.2 * smaller else 0.3) * smaller
-
-
-def _compute_gap(first: Fragment, second: Fragment) -> float:
-    return max(first.bottom - second.top, second.bottom - first.top)
+    gap = max(first.bottom - second.top, second.bottom - first.top)
+    return gap > (0.7 if larger < 1.2 * smaller else 0.3) * smaller
 
 
 def _get_margin_rows(page: Page, rows: list[list[Fragment]]) -> list[list[Fragment]]:
@@ -160,20 +154,11 @@ def _find_page_numbers(page: Page, rows: list[list[Fragment]]) -> Iterator[Fragm
             yield fragment
         elif BARE_PAGE_NUMBER.fullmatch(fragment.text):
             neighbors = rows[max(0, index - 1) : index] + rows[index + 1 : index + 2]
-            gaps = (_compute_gap(fragment, row[0]) for row in neighbors)
-            is_outside_body = is_outermost and all(gap > MAXIMUM_LINE_GAP * fragment.height_points for gap in gaps)
-            if _includes_hidden_words(fragment) and not is_outside_body:
-                continue
             offset = (fragment.left + fragment.right - page.bounds.left - page.bounds.right) / 2
             is_centered = abs(offset) < 2 * fragment.height_points
             is_detached = offset > 0 or all(_is_separated(fragment, row[0]) for row in neighbors)
             if is_centered or (is_outermost and is_detached):
                 yield fragment
-
-
-def _includes_hidden_words(fragment: Fragment) -> bool:
-    """Reports whether the box of `fragment` is too wide for its text. No digit is wider than the font's height."""
-    return fragment.right - fragment.left > (len(fragment.text) + MAXIMUM_HIDDEN_NUMBER_WIDTH) * fragment.height_points
 
 
 def _separate_columns(fragments: list[Fragment]) -> list[Fragment]:

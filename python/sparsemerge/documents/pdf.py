@@ -1,28 +1,27 @@
 """Reads the visible lines of a PDF file with PDFium. page_layout.py turns them into continuous text."""
 
+import collections
 import contextlib
 import ctypes
 import itertools
 import math
 import re
 import statistics
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 import numpy
 import pypdfium2
 from pypdfium2 import raw
 
-from sparsemerge.documents.extraction import Extraction
+from sparsemerge.documents.extraction import Doubt, Extraction
 from sparsemerge.documents.hyphenation import join_hyphenated_words
 from sparsemerge.documents.page_layout import Fragment, Page, order_lines, remove_running_lines
 from sparsemerge.documents.pdf_actual_text import remove_undisplayed_actual_text
 from sparsemerge.documents.pdf_forms import FlattenedForm, FormDocument, list_text_fields
 from sparsemerge.documents.pdf_objects import PageObjects, PageText, call_for_each, read_for_each, rotate_boxes
-from sparsemerge.documents.pdf_overprints import select_overprinted_glyphs
 from sparsemerge.documents.pdf_spacing import CharacterSpacing, measure_character_spacing
-from sparsemerge.documents.pdf_strikes import select_strike_formatted_glyphs
 from sparsemerge.documents.pdf_visibility import remove_transparent_duplicates
-from sparsemerge.documents.redaction import find_hidden_characters
+from sparsemerge.documents.redaction import classify_characters
 from sparsemerge.documents.symbol_fonts import decode_symbol
 
 SYMBOL_CODE = re.compile("[\uf020-\uf0ff]")
@@ -58,11 +57,11 @@ def extract_pdf_text(content: bytes, *, has_running_lines: bool = True) -> Extra
         for index in range(len(document)):
             with contextlib.closing(document[index]) as pdf_page:
                 objects, text = _load_page(pdf_page)
-                if _is_image_without_ocr(pdf_page, objects, text.text):
+                hidden, reasons = classify_characters(pdf_page, objects, text)
+                if "covered" not in reasons.values() and _is_image_without_ocr(pdf_page, objects, text.text):
                     words_on_images.update(re.findall(r"[^\W\d]+", text.text))
                     if len(text.text) <= MAXIMUM_STAMP_LENGTH and _has_scan_besides_shadows(pdf_page, objects, text):
                         scanned_indices.add(index)
-                hidden = find_hidden_characters(pdf_page, objects, text)
                 hidden_count += len(hidden)
                 unmapped = _find_unmapped_characters(text) - hidden
                 unmapped_count += len(unmapped)
@@ -70,17 +69,19 @@ def extract_pdf_text(content: bytes, *, has_running_lines: bool = True) -> Extra
                 garbled = unmapped if control_count > MAXIMUM_CONTROL_SHARE * len(unmapped) else set()
                 spacing = measure_character_spacing(text)
                 ambiguous_count += len({position - 1 for position in spacing.ambiguous_spaces} - garbled - hidden)
-                pages.append(_read_page(pdf_page, text, spacing, direction := text.direction, garbled, hidden))
+                pages.append(_read_page(pdf_page, text, spacing, direction := text.direction, garbled, hidden, reasons))
                 if not (fields := list_text_fields(pdf_page)):
                     continue
                 form = FlattenedForm(pdf_page, fields)
             with contextlib.closing(document[index]) as pdf_page:
                 objects, text = _load_page(pdf_page)
-                own, hidden = form.classify_characters(pdf_page, objects, text)
+                own, hidden, reasons = form.classify_characters(pdf_page, objects, text)
                 hidden_count += len(hidden - own)
                 spacing = measure_character_spacing(text)
                 ambiguous_count += len({position - 1 for position in spacing.ambiguous_spaces} - own - hidden)
-                for fragment in _read_page(pdf_page, text, spacing, direction, own, hidden - own).fragments:
+                values = _read_page(pdf_page, text, spacing, direction, own, hidden - own, reasons)
+                pages[-1].reasons |= values.reasons
+                for fragment in values.fragments:
                     pages[-1].insert_fragment(fragment)
     if unmapped_count:
         omissions["possibly garbled"] = f"{unmapped_count} characters have no Unicode value; run OCR on it"
@@ -93,35 +94,34 @@ def extract_pdf_text(content: bytes, *, has_running_lines: bool = True) -> Extra
         omissions["partly redacted"] = f"{hidden_count} redacted, covered or struck-through characters are skipped"
     # Stamps repeat their words on every page. With more distinct words, the images are a letterhead or a background.
     if sum(map(len, words_on_images)) <= MAXIMUM_STAMP_LENGTH:
-        pages = [page for index, page in enumerate(pages) if index not in scanned_indices]
+        for index in scanned_indices:
+            pages[index].fragments = []
     if has_running_lines:
         remove_running_lines(pages)
     body = "\n".join(line for page in pages for line in order_lines(page))
-    return Extraction(join_hyphenated_words(body), omissions)
+    doubts = tuple(
+        Doubt(reason, fragment.text, page_number)
+        for page_number, page in enumerate(pages, start=1)
+        for fragment in page.fragments
+        for reason in sorted(page.reasons.get(fragment, ()))
+    )
+    return Extraction(join_hyphenated_words(body), omissions, doubts=doubts)
 
 
-def read_characters(content: bytes) -> tuple[str, set[int], set[int]]:
-    """Returns the text of LibreOffice's export in drawing order, and two sets of indices into it.
+def read_characters(content: bytes) -> Iterator[tuple[str, dict[int, str]]]:
+    """Yields the text of each page in drawing order, and the reason for each index of a hidden or doubtful character.
 
-    The first has the characters that a reader cannot see, and the second those with strike formatting.
-    The text omits what the source file lacks: the glyphs of a strike, and the spaces that PDFium adds inside words.
+    The text omits the spaces that PDFium adds inside words.
     """
-    characters, hidden_indices, struck_indices = "", set[int](), set[int]()
     with contextlib.closing(pypdfium2.PdfDocument(content)) as document:
         for page in document:
             with contextlib.closing(page):
                 objects, text = _load_page(page)
-                is_hidden, is_struck, is_added = numpy.zeros((3, len(text.text)), bool)
-                is_added[list(measure_character_spacing(text).inner_spaces)] = True
-                if indices := find_hidden_characters(page, objects, text):
-                    is_hidden[list(indices)] = True
-                    is_visible = ~is_hidden[text.glyph_indices]
-                    is_overprinted, is_added[text.glyph_indices] = select_overprinted_glyphs(objects, text, is_visible)
-                    is_struck[text.glyph_indices] = is_overprinted | select_strike_formatted_glyphs(objects, text)
-            hidden_indices.update((len(characters) + is_hidden[~is_added].nonzero()[0]).tolist())
-            struck_indices.update((len(characters) + is_struck[~is_added].nonzero()[0]).tolist())
-            characters += "".join(itertools.compress(text.text, ~is_added)) + "\n"
-    return characters, hidden_indices, struck_indices
+                indices = sorted(set(range(len(text.text))) - measure_character_spacing(text).inner_spaces)
+                hidden, reasons = classify_characters(page, objects, text)
+            reasons |= dict.fromkeys(hidden, "covered")
+            characters = "".join(text.text[index] for index in indices)
+            yield characters, {new_index: reasons[index] for new_index, index in enumerate(indices) if index in reasons}
 
 
 def _load_page(page: pypdfium2.PdfPage) -> tuple[PageObjects, PageText]:
@@ -221,15 +221,19 @@ def _read_page(
     direction: complex,
     skipped_indices: set[int],
     hidden_indices: set[int],
+    reasons: dict[int, str],
 ) -> Page:
     """Omits the characters of both sets. Those of `hidden_indices` still occupy their width in a line."""
     text = _blank_characters(text, skipped_indices)
     spans = dict(_split_fragments(_blank_characters(text, hidden_indices), spacing, direction))
-    fragments: Iterable[Fragment] = spans.values()
     if hidden_indices:
-        fragments = _join_fragments(spans, dict(_split_fragments(text, spacing, direction)))
+        spans = dict(_join_fragments(spans, dict(_split_fragments(text, spacing, direction))))
     bounds = Fragment("", *rotate_boxes(numpy.array(page.get_bbox()), direction).tolist())
-    return Page(bounds, [item for item in fragments if item.shares_column(bounds) and bounds.shares_row(item)])
+    fragments = [item for item in spans.values() if item.shares_column(bounds) and bounds.shares_row(item)]
+    fragment_reasons = collections.defaultdict[Fragment, set[str]](set)
+    for span, fragment in spans.items() if reasons else ():
+        fragment_reasons[fragment] |= {reasons[index] for index in reasons.keys() & span if text.text[index] != " "}
+    return Page(bounds, fragments, fragment_reasons)
 
 
 def _blank_characters(text: PageText, indices: set[int]) -> PageText:
@@ -239,14 +243,18 @@ def _blank_characters(text: PageText, indices: set[int]) -> PageText:
     return PageText(text.text_page, "".join(characters), text.direction)
 
 
-def _join_fragments(visible_spans: dict[range, Fragment], complete_spans: dict[range, Fragment]) -> Iterator[Fragment]:
+def _join_fragments(
+    visible_spans: dict[range, Fragment], complete_spans: dict[range, Fragment]
+) -> Iterator[tuple[range, Fragment]]:
     """Joins the `visible_spans` inside each of `complete_spans`, so that hidden text is no gap between columns."""
     owners = {index: span for span in complete_spans for index in span}
-    for owner, spans in itertools.groupby(visible_spans, lambda span: owners.get(span.start, span)):
+    for owner, group in itertools.groupby(visible_spans, lambda span: owners.get(span.start, span)):
+        spans = list(group)
         texts, lefts, bottoms, rights, tops = zip(*(visible_spans[span] for span in spans), strict=True)
         if complete := complete_spans.get(owner):
             lefts, rights = (*lefts, complete.left), (*rights, complete.right)
-        yield Fragment(" ".join(texts), min(lefts), min(bottoms), max(rights), max(tops))
+        fragment = Fragment(" ".join(texts), min(lefts), min(bottoms), max(rights), max(tops))
+        yield range(spans[0].start, spans[-1].stop), fragment
 
 
 def _split_fragments(text: PageText, spacing: CharacterSpacing, direction: complex) -> Iterator[tuple[range, Fragment]]:

@@ -6,7 +6,13 @@ from pypdfium2 import raw
 from sparsemerge.documents.extraction import MINIMUM_CONTRAST
 from sparsemerge.documents.pdf_objects import PageObjects, PageText, get_annotation_name
 from sparsemerge.documents.pdf_visibility import render_page, sample_pixels
-from sparsemerge.documents.redaction import find_hidden_characters, find_marked_areas, iterate_annotations
+from sparsemerge.documents.redaction import (
+    PEN_SUBTYPES,
+    classify_characters,
+    find_marked_areas,
+    find_undrawn_pen_areas,
+    iterate_annotations,
+)
 
 TEXT_FIELD_TYPES = (raw.FPDF_FORMFIELD_TEXTFIELD, raw.FPDF_FORMFIELD_COMBOBOX)
 
@@ -46,30 +52,32 @@ def _is_text_field(page: pypdfium2.PdfPage, annotation: raw.FPDF_ANNOTATION, sub
 class FlattenedForm:
     """Turns `fields` into content of the page, so that the visibility check applies once the page is loaded again.
 
-    It deletes the other annotations, because comments would become content too.
+    It deletes the other annotations, except pen strokes, because comments would become content too.
     """
 
     def __init__(self, page: pypdfium2.PdfPage, fields: dict[int, int]) -> None:
         self._object_count = len(PageObjects(page).handles)
         self._marked_areas = [area[1:] for area in find_marked_areas(page)]
-        self._images = []
+        self._pen_areas, self._images = list(find_undrawn_pen_areas(page)), []
         for added_flag in (raw.FPDF_ANNOT_FLAG_HIDDEN, 0):
             for index, (annotation, _, _) in enumerate(iterate_annotations(page)):
                 if index in fields:
                     raw.FPDFAnnot_SetFlags(annotation, fields[index] | added_flag)
             self._images.append(render_page(page))
-        for index in reversed(range(raw.FPDFPage_GetAnnotCount(page))):
-            if index not in fields or fields[index] & raw.FPDF_ANNOT_FLAG_NOVIEW:
+        for index, (_, subtype, _) in reversed(list(enumerate(iterate_annotations(page)))):
+            if fields[index] & raw.FPDF_ANNOT_FLAG_NOVIEW if index in fields else subtype not in PEN_SUBTYPES:
                 raw.FPDFPage_RemoveAnnot(page, index)
         page.flatten()
 
     def classify_characters(
         self, page: pypdfium2.PdfPage, objects: PageObjects, text: PageText
-    ) -> tuple[set[int], set[int]]:
-        """Returns the indices of the characters that belong to no field, and of those that no field displays."""
+    ) -> tuple[set[int], set[int], dict[int, str]]:
+        """Returns the indices of the characters of no field, of those that no field displays, and of doubtful ones."""
         without_fields, with_fields = (sample_pixels(page, image, text.glyph_boxes) for image in self._images)
         # Flattening reveals a field that is under another annotation.
         is_hidden = abs(with_fields - without_fields).max(axis=(0, 2, 3)) < MINIMUM_CONTRAST
         hidden = text.glyph_indices[is_hidden | text.select_glyphs(self._marked_areas)]
         own = text.glyph_indices[objects.find_owners(text) < self._object_count]
-        return set(own.tolist()), set(hidden.tolist()) | find_hidden_characters(page, objects, text)
+        invisible, reasons = classify_characters(page, objects, text)
+        reasons |= dict.fromkeys(text.glyph_indices[text.select_glyphs(self._pen_areas)].tolist(), "ink")
+        return set(own.tolist()), set(hidden.tolist()) | invisible, reasons

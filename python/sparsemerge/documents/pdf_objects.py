@@ -19,8 +19,6 @@ BUFFER_ROW_COUNT = 4096
 MAXIMUM_CLIPPED_MARGIN = 1
 # In units of the font size. A glyph above MAXIMUM_GLYPH_HEIGHT shows that a Type 3 font states too small a size.
 CAPITAL_HEIGHT, MAXIMUM_GLYPH_HEIGHT = 0.75, 1.2
-# In points. It exceeds every page.
-MAXIMUM_COORDINATE = 1e9
 OUTWARD = numpy.array([-1, -1, 1, 1])
 IS_SPACE = numpy.array([chr(code).isspace() for code in range(0x3002)])
 
@@ -124,10 +122,10 @@ class PageText:
     def font_metrics(self) -> tuple[ndarray, ndarray]:
         """The baseline and the font size of each glyph. The size is 0 if the glyph has another direction."""
         arguments = self.create_arguments(self.glyph_indices)
-        origins = read_for_each(raw.FPDFText_GetCharOrigin, "f8", 2, *arguments) @ [1, 1j] / self.direction
-        matrices = read_for_each(raw.FPDFText_GetMatrix, "f4", 6, *arguments)
+        origins = read_for_each(raw.FPDFText_GetCharOrigin, "f8", 2, *arguments).view(complex)[:, 0] / self.direction
+        matrices = read_for_each(raw.FPDFText_GetMatrix, "f4", 6, *arguments).view(complex)
         scales = numpy.array(call_for_each(raw.FPDFText_GetFontSize, *arguments)) / self.direction
-        x_axes, y_axes = matrices[:, :2] @ [1, 1j] * scales, matrices[:, 2:4] @ [1, 1j] * scales
+        x_axes, y_axes = matrices[:, 0] * scales, matrices[:, 1] * scales
         _, bottoms, _, tops = rotate_boxes(self.glyph_boxes, self.direction).T
         heights, sizes = tops - bottoms, abs(y_axes.imag)
         sizes = numpy.where(heights > MAXIMUM_GLYPH_HEIGHT * sizes, heights / CAPITAL_HEIGHT, sizes)
@@ -179,14 +177,6 @@ class PageObjects:
         indices = itertools.chain.from_iterable(map(range, filter(None, counts)))
         return owners, call_for_each(raw.FPDFPageObj_GetMark, map(self.handles.__getitem__, owners), indices)
 
-    def compute_matrix(self, index: int) -> ndarray:
-        """Returns the three rows that map the coordinates of an object to those of the page."""
-        matrix = read_for_each(raw.FPDFPageObj_GetMatrix, "f4", 6, [self.handles[index]]).reshape(3, 2)
-        for span, outer in self._forms if self.is_in_form[index] else ():
-            if span.start <= index < span.stop:
-                matrix = matrix @ outer[:2] + outer * [[0], [0], [1]]
-        return matrix
-
     def find_owners(self, text: PageText) -> ndarray:
         """Returns the index of the object that draws each of `text.glyph_indices`, or -1."""
         indices = dict(zip(self.addresses, itertools.count()))
@@ -199,37 +189,8 @@ class PageObjects:
             return self.boxes[mask]
         return read_for_each(raw.FPDFPageObj_GetBounds, "f4", 4, self.select_handles(mask))
 
-    def compute_clipping_box(self, index: int) -> ndarray:
-        """Returns the intersection of the boxes of an object's own clipping paths, on the page."""
-        clip = create_handles(call_for_each(raw.FPDFPageObj_GetClipPath, [self.handles[index]]))
-        limits = numpy.full(4, MAXIMUM_COORDINATE)
-        for path in range(call_for_each(raw.FPDFClipPath_CountPaths, clip)[0]):
-            if (count := call_for_each(raw.FPDFClipPath_CountPathSegments, clip, [path])[0]) > 0:
-                segments = call_for_each(raw.FPDFClipPath_GetPathSegment, clip * count, [path] * count, range(count))
-                points = read_for_each(raw.FPDFPathSegment_GetPoint, "f4", 2, create_handles(segments))
-                limits = numpy.fmin(limits, numpy.hstack([-points.min(axis=0), points.max(axis=0)]))
-        box = limits * OUTWARD
-        for span, matrix in self._forms if self.is_in_form[index] else ():
-            if span.start <= index < span.stop:
-                corners = box[[[0, 1], [0, 3], [2, 1], [2, 3]]] @ matrix[:2] + matrix[2]
-                box = numpy.hstack([corners.min(axis=0), corners.max(axis=0)])
-        return box
-
-    def shares_clipping_path(self, index: int, other_index: int) -> bool:
-        """Reports whether two objects have the same innermost clipping path."""
-        clips = create_handles(
-            call_for_each(raw.FPDFPageObj_GetClipPath, [self.handles[index], self.handles[other_index]])
-        )
-        last_paths = [count - 1 for count in call_for_each(raw.FPDFClipPath_CountPaths, clips)]
-        first, second = call_for_each(raw.FPDFClipPath_GetPathSegment, clips, last_paths, itertools.repeat(0))
-        return bool(first == second)
-
     def select_clipped(self) -> ndarray:
         """Reports which objects outside forms extend beyond a clipping path, or have one that is no rectangle."""
-        return self._is_clipped
-
-    @functools.cached_property
-    def _is_clipped(self) -> ndarray:
         clips = create_handles(call_for_each(raw.FPDFPageObj_GetClipPath, self.handles))
         counts = call_for_each(raw.FPDFClipPath_CountPaths, clips)
         if (maximum_count := max(counts, default=0)) < 1:

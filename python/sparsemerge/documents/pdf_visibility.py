@@ -7,7 +7,6 @@ import math
 import numpy
 import pypdfium2
 from numpy import ndarray
-from numpy.lib.stride_tricks import sliding_window_view
 from pypdfium2 import raw
 from scipy.spatial import KDTree
 
@@ -19,7 +18,6 @@ from sparsemerge.documents.pdf_objects import (
     call_for_each,
     has_overlap,
     read_for_each,
-    rotate_boxes,
 )
 
 # In points. Lower shapes are rules and underlines.
@@ -36,17 +34,6 @@ MAXIMUM_DARK_LEVEL = 80
 MAXIMUM_GROUP_COUNT = 8
 # Of a shape and a text object, in one array.
 MAXIMUM_PAIR_COUNT = 1 << 20
-# A scan has at least this many times as much ink in the boxes of its OCR text as half a line above or below them.
-MINIMUM_INK_RATIO = 1.3
-# A line is no OCR of a scan if it has at least this many spaces, and the scan has ink in over this share of them.
-MINIMUM_SPACE_COUNT, MAXIMUM_INKED_SPACE_SHARE = 4, 0.34
-# A space is a number of adjacent blank columns of samples in this box at a word's start, in units of its height.
-# The box is extended to the left by the width of the space in the text layer, within these limits.
-SPACE_WINDOW, MINIMUM_SPACE_WIDTH, MAXIMUM_SPACE_WIDTH, BLANK_COLUMN_COUNT = (0, 0.2, 0.2, -0.2), 0.3, 0.7, 3
-# Of a whole text layer from its scan, in the same units. A later one must fit this share of the spaces more.
-PAGE_OFFSETS, OFFSET_MARGIN = (0, -0.15, 0.15, -0.3, 0.3, -0.45, 0.45), 0.03
-# Of the glyphs of a scanned page. A stamp in the margin may precede the image.
-MAXIMUM_UNCOVERED_SHARE = 0.05
 # PDFium drops a text object that repeats one of this many preceding text objects at almost the same position.
 DUPLICATE_SEARCH_LENGTH = 5
 # In points. The widths and the heights of two copies of a text object differ by less.
@@ -79,22 +66,19 @@ def remove_transparent_duplicates(objects: PageObjects) -> None:
 
 def select_invisible_glyphs(
     page: pypdfium2.PdfPage, objects: PageObjects, text: PageText, annotation_boxes: ndarray
-) -> ndarray:
-    """Reports which of `text.glyph_indices` are covered, clipped, not drawn, or have the color of their background."""
+) -> tuple[ndarray, ndarray]:
+    """Reports which of `text.glyph_indices` are covered, clipped, not drawn, or have the color of their background.
+
+    Those that an image may display, as a scan displays its OCR text, are in the second result instead.
+    """
     is_invisible = numpy.zeros(len(text.glyph_indices), bool)
     is_shape = _select_overlapping_shapes(objects, text)
     is_cover, is_background = _select_covers(objects) | is_shape, ~objects.is_text | is_shape
     if not len(is_invisible) or not (is_candidate := _select_candidates(objects, is_cover, annotation_boxes)).any():
-        return is_invisible
+        return is_invisible, is_invisible
     owners = objects.find_owners(text)
     is_tested = (owners >= 0) & is_candidate[owners]
-
-    # OCR text is not drawn, or precedes the page's image. If it leaves no mark, the image shows whether it is legible.
-    is_image = objects.kinds == raw.FPDF_PAGEOBJ_IMAGE
-    is_scan = is_image & ((objects.boxes[:, 2:] - objects.boxes[:, :2]).prod(axis=1) > math.prod(page.get_size()) / 2)
     is_undrawn = objects.render_modes[owners] == raw.FPDF_TEXTRENDERMODE_INVISIBLE
-    scan_index = is_scan.nonzero()[0].max(initial=-1)
-    is_recognized = is_tested & (is_undrawn | (owners < scan_index)) & text.select_glyphs(objects.boxes[is_image])
 
     def render_objects(is_drawn: ndarray) -> ndarray:
         call_for_each(raw.FPDFPageObj_SetIsActive, objects.handles, is_drawn.tolist())
@@ -104,7 +88,7 @@ def select_invisible_glyphs(
         words = text.is_boundary[:-1].cumsum()
         return numpy.bincount(words, values)[words] / numpy.bincount(words)[words]
 
-    background = sample_pixels(page, pixels := render_objects(is_background), text.glyph_boxes[is_tested])
+    background = sample_pixels(page, render_objects(is_background), text.glyph_boxes[is_tested])
     groups = _separate_overlapping_objects(text.glyph_boxes[is_tested], owners[is_tested], len(is_candidate))
     extents = numpy.where(is_tested, 0.0, 1.0)
     for group in numpy.unique(groups[owners[is_tested & ~is_undrawn]])[:MAXIMUM_GROUP_COUNT]:
@@ -117,57 +101,18 @@ def select_invisible_glyphs(
         extents[is_member] = numpy.minimum(is_marked.any(axis=1).mean(axis=1), is_marked.any(axis=2).mean(axis=1))
     # A glyph that only protrudes from a cover is hidden with the rest of its word.
     is_invisible = (extents == 0) | ((extents < 0.6) & (average_over_word((extents == 0) & text.is_alphanumeric) > 0))
-    # Drawn text is no OCR if the image is pasted over a part of it, or shows something else.
-    if (is_under_image := is_recognized & is_invisible & ~is_undrawn).any():
-        is_pasted = (~is_invisible & ~is_undrawn & (owners < scan_index)).mean() > MAXIMUM_UNCOVERED_SHARE
-        if is_pasted or not _matches_image(page, pixels, text, is_under_image):
-            is_recognized &= is_undrawn
-        else:
-            is_recognized &= is_undrawn | ~_select_displaced_lines(page, pixels, text)
-    if is_recognized.any():
-        levels = background[:, is_recognized[is_tested]].min(axis=0)
-        is_cover[: max(scan_index, is_image.argmax()) + 1] = False
+    # OCR text is not drawn, or precedes its image. It is invisible only where that image is blank.
+    (images,) = (objects.kinds == raw.FPDF_PAGEOBJ_IMAGE).nonzero()
+    is_in_image = is_invisible & (is_undrawn | (owners < images.max(initial=-1)))
+    if is_in_image.any() and (is_in_image := is_in_image & text.select_glyphs(objects.boxes[images])).any():
+        levels = background[:, is_in_image[is_tested]].min(axis=0)
+        is_cover[: images[numpy.diff(objects.boxes[images].reshape(-1, 2, 2), axis=1).prod(2).argmax()] + 1] = False
         is_covered = text.select_glyphs([*objects.boxes[is_cover], *annotation_boxes]) | ~is_undrawn
-        is_blank, brightest = is_recognized.copy(), levels.max(axis=(1, 2))
-        is_blank[is_recognized] = brightest - levels.min(axis=(1, 2)) < MINIMUM_CONTRAST
-        is_blank[is_recognized] &= (brightest <= MAXIMUM_DARK_LEVEL) | is_covered[is_recognized]
-        is_invisible &= ~is_recognized | (average_over_word(is_blank) >= 0.5)
-    return is_invisible
-
-
-def _matches_image(page: pypdfium2.PdfPage, pixels: ndarray, text: PageText, glyph_mask: ndarray) -> bool:
-    """Reports whether the ink of `pixels` follows the lines of the glyphs."""
-    lines = rotate_boxes(text.read_line_boxes(text.glyph_indices[glyph_mask]), text.direction)
-    offsets = (lines[:, 3:] - lines[:, 1:2]) / 2 * ([0, 1, 0, 1] if text.direction.real else [1, 0, 1, 0])
-    levels = numpy.array(
-        [sample_pixels(page, pixels, text.glyph_boxes[glyph_mask] + sign * offsets).min(axis=0) for sign in (0, -1, 1)]
-    )
-    own_ink, *neighboring_ink = abs(levels - numpy.median(levels)).mean(axis=(1, 2, 3))
-    return bool(own_ink > MINIMUM_INK_RATIO * min(neighboring_ink))
-
-
-def _select_displaced_lines(page: pypdfium2.PdfPage, pixels: ndarray, text: PageText) -> ndarray:
-    """Reports which glyphs are in a line whose spaces are not those between the words that `pixels` display."""
-    lines = text.line_indices[text.glyph_indices]
-    (indices,) = (text.is_boundary[1:-1] & (lines[1:] == lines[:-1])).nonzero()
-    boxes = rotate_boxes(text.read_line_boxes(text.glyph_indices[indices + 1]), text.direction)
-    # OCR programs place the start of a word exactly, but not its end.
-    heights = boxes[:, 3:] - boxes[:, 1:2]
-    space_widths = boxes[:, :1] - rotate_boxes(text.glyph_boxes[indices], text.direction)[:, 2:3]
-    boxes = boxes[:, [0, 1, 0, 3]] + heights * SPACE_WINDOW
-    boxes[:, :1] -= space_widths.clip(MINIMUM_SPACE_WIDTH * heights, MAXIMUM_SPACE_WIDTH * heights)
-
-    def detect_ink(offset: float) -> ndarray:
-        windows = boxes + heights * [offset, 0, offset, 0]
-        levels = sample_pixels(page, pixels, rotate_boxes(windows, text.direction.conjugate())).min(axis=0)
-        is_blank = numpy.ptp(levels, axis=1 if text.direction.real else 2) < 2 * MINIMUM_CONTRAST
-        return sliding_window_view(is_blank, BLANK_COLUMN_COUNT, 1).sum(axis=2).max(axis=1) < BLANK_COLUMN_COUNT
-
-    results = [detect_ink(offset) for offset in PAGE_OFFSETS]
-    limit = min(result.sum() for result in results) + OFFSET_MARGIN * len(indices)
-    has_ink = next(result for result in results if result.sum() <= limit)
-    space_counts, ink_counts = (numpy.bincount(lines[indices], weights, lines[-1] + 1) for weights in (None, has_ink))
-    return ((space_counts >= MINIMUM_SPACE_COUNT) & (ink_counts > MAXIMUM_INKED_SPACE_SHARE * space_counts))[lines]
+        is_blank, brightest = is_in_image.copy(), levels.max(axis=(1, 2))
+        is_blank[is_in_image] = brightest - levels.min(axis=(1, 2)) < MINIMUM_CONTRAST
+        is_blank[is_in_image] &= (brightest <= MAXIMUM_DARK_LEVEL) | is_covered[is_in_image]
+        is_in_image &= average_over_word(is_blank) < 0.5
+    return is_invisible & ~is_in_image, is_in_image
 
 
 def _select_covers(objects: PageObjects) -> ndarray:

@@ -48,9 +48,10 @@ def check_quarantine(contract: "Contract", approved_keys: frozenset[str]) -> Pro
     return Problem(contract.identifier, "quarantined", f"it may have hidden text ({', '.join(contract.reasons)})")
 
 
-def describe_quarantine(file_count: int, data_path: Path, member_directory: Path) -> str:
+def describe_quarantine(file_count: int, data_paths: Iterable[Path], member_directory: Path) -> str:
     """Returns a sentence with the command that lists the quarantined files."""
-    command = shlex.join(["sparsemerge-review", "list", f"--data={data_path}", f"--directory={member_directory}"])
+    flags = [*(f"--data={path}" for path in data_paths), f"--directory={member_directory}"]
+    command = shlex.join(["sparsemerge-review", "list", *flags])
     return f"{file_count} quarantined files are not trained on until you approve them; review them with `{command}`"
 
 

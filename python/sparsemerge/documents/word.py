@@ -9,9 +9,8 @@ from lxml import etree
 
 from sparsemerge.documents.extraction import Extraction, describe_hidden_text, parse_opaque_color
 from sparsemerge.documents.package import Package, W, compile_xpath, get_value, remove_elements
-from sparsemerge.documents.rtf import BREAK_SUFFIX, DELETION_SUFFIX, LABEL_BOOKMARK
 from sparsemerge.documents.symbol_fonts import decode_symbol, decode_symbols
-from sparsemerge.documents.word_layout import CONTAINERS, DrawnParagraph, Layout
+from sparsemerge.documents.word_layout import CONTAINERS, Layout
 from sparsemerge.documents.word_numbering import Numbering
 from sparsemerge.documents.word_properties import (
     FALSE_VALUES,
@@ -53,11 +52,6 @@ FIELD_MARKER_TYPES = compile_xpath(
     "//w:fldChar[not(ancestor::w:del | ancestor::w:moveFrom | ancestor::w:rt | ancestor::w:tr/w:trPr/w:del"
     " | ancestor::w:tc/w:tcPr/w:vMerge[not(@w:val = 'restart')])]/@w:fldCharType"
 )
-LABEL_STARTS = compile_xpath(
-    f"w:bookmarkStart[starts-with(@w:name, '{LABEL_BOOKMARK}')][@w:id = following-sibling::w:bookmarkEnd/@w:id]"
-)
-BOOKMARK_END = compile_xpath("following-sibling::w:bookmarkEnd[@w:id = $bookmark_id]")
-HAS_PAGE_BREAK = compile_xpath("boolean(w:br[@w:type = 'page' or @w:type = 'column'])")
 DIAGRAM_ID = etree.XPath("string(@*[local-name() = 'dm'])")
 
 
@@ -90,10 +84,7 @@ class WordReader:
         self._has_balanced_fields = functools.cache(_has_balanced_fields)
         # The text of a drop cap or before a deleted paragraph mark, which belongs to the next paragraph.
         self._pending_text = ""
-        # Maps the part of an RTF paragraph after a page break to the label that was omitted before the break.
-        self._pending_labels: dict[etree._Element, str] = {}
-        self._omitted_runs: list[str] = []
-        self._drawn_paragraphs: list[DrawnParagraph] = [[]]
+        self._omitted_runs: list[str] = []  # Those that LibreOffice draws, with a strike or illegibly.
 
     def extract_text(self, original: bytes | None = None) -> Extraction:
         """Returns the visible body and notes. `original` is the file before its conversion, which moves drawings."""
@@ -101,14 +92,12 @@ class WordReader:
         for kind in ("footnote", "endnote"):
             notes = {(kind, note.get(f"{W}id")): note for note in self._parse_part(f"{kind}s")}
             text += self._read_elements([notes[key] for key in notes if key in self._note_references], self._defaults)
-        visible_text = text
-        if self._needs_layout and text:
-            layout = self._render_layout(original)
-            visible_text = layout.remove_hidden_words(text, "".join(self._omitted_runs), self._drawn_paragraphs)
-        omissions = describe_hidden_text(self._hidden_count + len(text) - len(visible_text))
+        needs_layout = self._needs_layout and text
+        doubts = self._render_layout(original).list_doubts("".join(self._omitted_runs)) if needs_layout else ()
+        omissions = describe_hidden_text(self._hidden_count)
         if FIGURES(self._root, width_points=280 if text else 0):  # Narrower pictures are usually logos or signatures.
             omissions["partly unsupported" if text else "scanned"] = "any text in its pictures or objects needs OCR"
-        return Extraction("\n".join(filter(None, map(str.strip, visible_text.split("\n")))), omissions)
+        return Extraction("\n".join(filter(None, map(str.strip, text.split("\n")))), omissions, doubts=doubts)
 
     def _parse_part(self, kind: str) -> etree._Element:
         return next(iter(self._package.parse_related_parts(self._name, kind).values()), etree.Element(kind))
@@ -169,7 +158,6 @@ class WordReader:
                 return ""
             case "footnoteReference" | "endnoteReference" if not self._instructions:
                 self._note_references.add((name.removesuffix("Reference"), element.get(f"{W}id")))
-                self._drawn_paragraphs.append([])  # Only the rendering has the note's number, so it ends a context.
             case "relIds":  # SmartArt has its text in another part.
                 parts = self._package.parse_related_parts(self._name, "diagramData", DIAGRAM_ID(element))
                 return self._read_elements((item for root in parts.values() for item in root.iter("{*}p")), properties)
@@ -205,9 +193,7 @@ class WordReader:
         label, level = ("", None) if is_deleted or is_section_break else self._numbering.count_paragraph(properties)
         is_label_hidden = label and self._styles.is_label_hidden(paragraph, properties, level)
         text, self._pending_text = self._pending_text, ""
-        self._drawn_paragraphs.append([])
-        text += WORD_BOUNDARY.sub(" ", self._read_runs(paragraph, properties)).replace("\0", "")
-        self._drawn_paragraphs.append([])  # The paragraph around a text box continues.
+        text += WORD_BOUNDARY.sub(" ", self._read_elements(paragraph, properties)).replace("\0", "")
         if (self._instructions or self._result_depths) and not self._has_balanced_fields(
             paragraph.getroottree().getroot()
         ):
@@ -219,33 +205,6 @@ class WordReader:
         if is_label_hidden:
             self._hidden_count, label = self._hidden_count + len(label), ""
         return f"\n{label} {text.strip()}\n"
-
-    def _read_runs(self, paragraph: etree._Element, properties: Properties) -> str:
-        """An RTF paragraph has text before a stored label, or several labels, if paragraph marks were deleted."""
-        bounds = [*map(paragraph.index, LABEL_STARTS(paragraph)), len(paragraph)]
-        text = self._read_elements(paragraph[: bounds[0]], properties)
-        # Only the first line counts, because LibreOffice anchors the frame of the next paragraph in this one.
-        if (label := self._pending_labels.pop(paragraph, "")) and text.partition("\n")[0].strip():
-            self._hidden_count -= len(label.strip())
-            text = label + text
-        for start, end in itertools.pairwise(bounds):
-            text += self._read_labeled_runs(paragraph[start:end], properties)
-        return text
-
-    def _read_labeled_runs(self, elements: list[etree._Element], properties: Properties) -> str:
-        """Omits the label in the bookmark `elements[0]`, like an automatic one, if all text after it is omitted."""
-        end = BOOKMARK_END(elements[0], bookmark_id=elements[0].get(f"{W}id"))[0]
-        index = elements.index(end) if end in elements else len(elements)
-        label = self._read_elements(elements[:index], properties)
-        hidden_count = self._hidden_count
-        text = self._read_elements(elements[index:], properties)
-        has_hidden_text = self._hidden_count > hidden_count
-        if text.strip() or not (has_hidden_text or DELETION_SUFFIX in elements[0].get(f"{W}name")):
-            return label + text
-        self._hidden_count += len(label.strip())
-        if elements[0].get(f"{W}name").endswith(BREAK_SUFFIX) and any(map(HAS_PAGE_BREAK, elements)):
-            self._pending_labels[elements[0].getparent().getnext()] = label
-        return ""
 
     def _filter_text(self, text: str, properties: Properties) -> str:
         """Returns "" if the markup shows that a reader cannot see `text`."""
@@ -261,9 +220,7 @@ class WordReader:
                 is_hidden |= is_decided
                 self._needs_layout |= not is_hidden
         self._hidden_count += len(text) * is_hidden
-        self._omitted_runs += [text] * is_hidden
-        if not is_hidden or not is_marked_hidden(properties | {"transparent": "0"}):
-            self._drawn_paragraphs[-1].append((text, is_hidden))
+        self._omitted_runs += [text] * (is_hidden and properties.get("vanish", "0") in FALSE_VALUES)
         return "" if is_hidden else text
 
 
