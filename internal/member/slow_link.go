@@ -15,6 +15,8 @@ import (
 const (
 	// maximumReadyLag is the number of versions that a member may be behind while rounds wait for it.
 	maximumReadyLag = 3
+	// plannedDeltaShare is the most of a planned round that one delta takes on a supported link. An early quorum raises that share.
+	plannedDeltaShare = 0.8
 	// maximumDeltaShare is the share of a round that one delta may take on the link. From 1 on, a catch-up cannot end.
 	maximumDeltaShare = 0.9
 	// One measurement of the link covers this many publications and this much time, so that network buffers hardly matter.
@@ -74,9 +76,9 @@ func (a *agent) hasCaughtUp(run *runState, view *timedView) bool {
 	return !a.isFarBehind.Load()
 }
 
-// checkLink is called with each manifest that a download needs. If the download does not gain on the run, it makes rounds
-// wait for the member, which gives them their planned length. It fails only if the next measurement is slow too, so one
-// outage does not end a download.
+// checkLink is called with each manifest that a download needs. If the download gains less on the run than the plan
+// promises, it makes rounds wait for the member, which gives them their planned length. It fails only if two successive
+// measurements show too small a gain, so one outage does not end a download.
 func (a *agent) checkLink(manifest protocol.Manifest) error {
 	link, last := &a.link, linkSample{time.Now(), a.localTime.getTotal(), a.view.Load().Version, a.bytesReceived.Load(), manifest.Delta.Size}
 	if len(link.samples) > 0 && last.newestVersion == link.samples[len(link.samples)-1].newestVersion {
@@ -92,14 +94,15 @@ func (a *agent) checkLink(manifest protocol.Manifest) error {
 	for _, sample := range later {
 		deltaSeconds += float64(sample.deltaSize) / bytesPerSecond / float64(len(later))
 	}
-	isSlow := deltaSeconds*float64(last.newestVersion-first.newestVersion) > maximumDeltaShare*duration.Seconds()
+	deltaShare := deltaSeconds * float64(last.newestVersion-first.newestVersion) / duration.Seconds()
+	isSlow := deltaShare > maximumDeltaShare
 	if localShare := (last.localTime - first.localTime).Seconds() / duration.Seconds(); isSlow && link.wasSlow && localShare > maximumLocalShare {
 		a.reportError(fmt.Errorf("this machine is too slow to reach the newest version: applying and storing the downloads takes %.0f%% of the time; "+
 			"use a faster processor or disk, or ask the operator to raise training_seconds", 100*localShare))
 	} else if isSlow && link.wasSlow {
 		return &slowLinkError{deltaSeconds: deltaSeconds, requiredMbit: computeRequiredMbit(bytesPerSecond)}
 	}
-	if link.samples, link.wasSlow = []linkSample{last}, isSlow; isSlow {
+	if link.samples, link.wasSlow = []linkSample{last}, isSlow; deltaShare > plannedDeltaShare {
 		a.needsLongerRounds.Store(true)
 		a.readinessChanges.NotifySubscribers()
 	}

@@ -75,6 +75,25 @@ func TestDeltasThatDoNotReduceTheLagAreReported(t *testing.T) {
 	}
 }
 
+// The download is 0.84 * -ln(1-s)/s dense sizes at a delta share of s: 1.7 at 0.8, and 2.1 at 0.9.
+func TestRoundsThatEndBeforeTheirPlanWaitForADownloadThatGainsSlowly(t *testing.T) {
+	for deltaSize, expected := range map[int64]bool{700: false, 790: false, 810: true, 890: true} {
+		synctest.Test(t, func(t *testing.T) {
+			a, view := new(agent), new(timedView)
+			a.view.Store(view)
+			for range 20 {
+				resumeCounting := a.localTime.suspendCounting()
+				time.Sleep(10 * time.Second)
+				resumeCounting()
+				a.bytesReceived.Add(1000)
+				view.Version++
+				require.NoError(t, a.checkLink(protocol.Manifest{Delta: protocol.BlobReference{Size: deltaSize}}))
+			}
+			require.Equal(t, expected, a.needsLongerRounds.Load(), "a delta takes %d of a round's 1000 bytes", deltaSize)
+		})
+	}
+}
+
 func TestSlowMachineIsNotReportedAsASlowLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, view := &agent{logger: slog.New(slog.DiscardHandler)}, new(timedView)
