@@ -1,7 +1,6 @@
 package member_test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 var inclusionMemberCount = flag.Int("inclusion-members", 400, "number of agent processes in BenchmarkInclusion")
@@ -75,30 +73,42 @@ func BenchmarkInclusion(b *testing.B) {
 	checkPipelinedInclusion(b, *inclusionMemberCount, *inclusionMemberCount/10, 25, 0.2, 100)
 }
 
-// Each step of the slow trainer ends after the round of its task has closed.
+// Invariant 9. Each step of the slow trainer ends after the round of its task has closed.
 func TestTrainerWhoseStepExceedsABlockingRoundIsSaved(t *testing.T) {
 	t.Parallel()
-	for _, mode := range []member.TrainerMode{member.ModeBlocking, member.ModePipelined} {
-		t.Run(string(mode), func(t *testing.T) {
+	for name, test := range map[string]struct {
+		mode       member.TrainerMode
+		localSteps int
+	}{"blocking": {member.ModeBlocking, 0}, "pipelined": {member.ModePipelined, 0}, "local_steps": {member.ModePipelined, 1}} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := startCluster(t)
 			slow, fast := cluster.joinMember("slow firm", ""), cluster.joinMember("fast firm", "")
-			slow.trainer.Mode, fast.trainer.Mode = mode, member.ModeLockstep
+			slow.trainer.Mode, fast.trainer.Mode = test.mode, member.ModeLockstep
 			cluster.createRun(func(settings *protocol.RunSettings) {
 				setShortPipelinedRounds(settings)
-				settings.Overlap = false
+				settings.Overlap, settings.LocalSteps = false, test.localSteps
 			})
 			slow.startAgent()
 			fast.startAgent()
 			go slow.keepRequestOpen()
-			err := errors.New("none of 10 rounds saved the member")
-			for round := uint32(1); round <= 10 && err != nil; round++ {
-				slow.submitLateDelta(slow.waitForTask(), fast)
-				if _, isSaved := slow.getManifest(round).FindUpdate(slow.id); isSaved {
-					err = nil
+			var lastSavedRound uint32
+			for savedCount := 0; savedCount < 2; {
+				task := slow.waitForTask()
+				waitUntil(t, "the round of the slow trainer's task is published", func() bool {
+					if fastTask := fast.pollTask(10 * pollInterval); fastTask != nil && fastTask.Round == task.Round {
+						fast.submitDelta(fastTask)
+					}
+					return cluster.getVersion() >= task.Round
+				})
+				slow.waitForStatus("the agent has that version", func(status member.Status) bool { return status.Version >= task.Round })
+				slow.submitDelta(task)
+				status := slow.waitForStatus("the outbox is empty", func(status member.Status) bool { return status.OutboxRound == 0 })
+				if status.LastSavedRound > lastSavedRound {
+					lastSavedRound, savedCount = status.LastSavedRound, savedCount+1
 				}
+				require.Less(t, task.Round, lastSavedRound+10, "none of 10 rounds saved the member")
 			}
-			knownbug.ExpectFailure(t, "A trainer whose step exceeds a blocking round is never saved", err)
 		})
 	}
 }

@@ -16,7 +16,7 @@ const maximumUpdateLag = schedule.MaximumVersionLag + 1
 // nothing new take only their reserved slots, which are fewer than a quorum, so a run cannot advance without training.
 func (a *agent) isUpdateUseful(current *state, view *timedView) bool {
 	run := &current.Run
-	if run.getOutbox() != nil || run.Residual == nil || !isRoundAvailable(run, view) || !schedule.IsPipelined(view.Round) ||
+	if run.getOutbox() != nil || run.Residual == nil || !isRoundAvailable(run, view) ||
 		!a.isCurrent(run, view, maximumUpdateLag) || !a.trainer.isTraining() {
 		return false
 	}
@@ -29,6 +29,10 @@ func (a *agent) isUpdateUseful(current *state, view *timedView) bool {
 		if hasLostTask || a.describeTask(view, current, mode) != nil {
 			return false
 		}
+	}
+	// In a blocking round, only an expired reservation tells a step that outlasts the round from a quorum that ends it early.
+	if !schedule.IsPipelined(view.Round) {
+		return mode != ModeLockstep && run.getOpenTask() != nil && view.Member.ExpiredReservations > 0
 	}
 	return (mode == ModePipelined && (run.isDeltaUnsent() || missedCount > 0)) || (mode == ModeBlocking && missedCount >= blockingMissLimit)
 }
