@@ -98,7 +98,11 @@ func ComputeTrainedTime(run *round.Run, closeTime time.Duration) time.Duration {
 	if run.Settings.PlannedClock {
 		return protocol.ConvertSeconds(run.Round.Descriptor.RoundSeconds)
 	}
-	return min(closeTime-run.Round.IdleTime, run.Round.GetDeadline())
+	limit := run.Round.GetDeadline()
+	if run.Round.Elapsed >= limit { // The saved members stopped training long before the round stopped waiting for its quorum.
+		limit = protocol.ConvertSeconds(run.Round.Descriptor.RoundSeconds)
+	}
+	return min(closeTime-run.Round.IdleTime, limit)
 }
 
 // countRemainingRounds includes the next round, which is planned to last roundSeconds.

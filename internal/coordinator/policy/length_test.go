@@ -149,6 +149,41 @@ func TestEmptyRoundsAndTimeWithoutTrainersDoNotCountAsTrained(t *testing.T) {
 	require.Equal(t, 13*time.Second, c.run.TrainedTime)
 }
 
+func TestWaitingForMembersDoesNotUseUpTheDuration(t *testing.T) {
+	const roundTime = 13 * time.Second
+	newRun := func() *consortium {
+		c := newConsortium(t, 8)
+		c.run.Settings.DurationSeconds = 180
+		c.openRound()
+		c.trainRound(0)
+		require.InDelta(t, roundTime.Seconds(), c.run.Round.Descriptor.RoundSeconds, 0)
+		return c
+	}
+	for name, absent := range map[string][]uint32{"half of the members have stopped": {5, 6, 7, 8}, "half of the members are silent": nil} {
+		t.Run(name, func(t *testing.T) {
+			c := newRun()
+			c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: absent}})
+			for c.run.Round != nil {
+				c.submitUpdates([]uint32{1, 2, 3, 4}, 0)
+				c.publishAtDeadline()
+			}
+			require.Equal(t, 14*roundTime, c.run.TrainedTime)
+		})
+	}
+	t.Run("a member returns shortly before the deadline", func(t *testing.T) {
+		c := newRun()
+		c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: []uint32{5, 6, 7, 8}}})
+		c.submitUpdates([]uint32{1, 2, 3, 4}, 0)
+		for seconds := range time.Duration(580) {
+			c.commitTick((seconds + 1) * time.Second)
+		}
+		c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Present: []uint32{5}}})
+		c.commitTick(589 * time.Second)
+		c.trainRound(590 * time.Second)
+		require.Equal(t, (15+10)*time.Second, c.run.TrainedTime, "110% of the planned length, and the time since the return")
+	})
+}
+
 func TestADeltaTakesAtMostFourFifthsOfARoundOnTheSlowestLink(t *testing.T) {
 	for _, overlap := range []bool{false, true} {
 		for _, trainingSeconds := range []float64{0, 0.1} {

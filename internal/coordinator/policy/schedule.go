@@ -106,9 +106,13 @@ func PlanTick(run *round.Run, elapsed time.Duration) *round.Tick {
 			presentCount++
 		}
 	}
+	requiredCount := max(1, run.Round.Descriptor.MinimumUpdates)
+	if run.Round.Elapsed >= run.Round.Reservations.Until { // From then on, a round without a quorum in contact only waits.
+		requiredCount = run.Round.Descriptor.QuorumCount
+	}
 	return &round.Tick{
 		Run: run.ID, Round: run.Round.Descriptor.Round, Elapsed: elapsed,
-		ExpiresReservations: elapsed >= computeExpiry(run, elapsed), IsIdle: presentCount < max(1, run.Round.Descriptor.MinimumUpdates),
+		ExpiresReservations: elapsed >= computeExpiry(run, elapsed), IsIdle: presentCount < requiredCount,
 	}
 }
 

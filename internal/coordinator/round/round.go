@@ -28,7 +28,8 @@ type Round struct {
 	AwaitsTrainers bool `json:"awaits_trainers,omitzero"`
 	// MinimumWeight is the smallest weight whose update counts towards minimum_updates.
 	MinimumWeight uint32 `json:"concealing_weight,omitzero"`
-	// IdleTime is the part of Elapsed in which too few members were in contact to save an update.
+	// IdleTime is the part of Elapsed in which too few members were in contact to save an update or, after
+	// Reservations.Until, to complete the quorum.
 	IdleTime time.Duration `json:"idle_time,omitzero"`
 	// Pending is empty once an update is saved. An update that is still pending when the round closes is stale.
 	Pending map[uint32]PendingUpdate `json:"pending,omitempty"`
