@@ -21,7 +21,7 @@ func newClusterCommand() *cobra.Command {
 	command.AddCommand(
 		newClusterInitCommand(), newClusterUpCommand(), newClusterWaitCommand(), newClusterRestartCommand(), newClusterRenewCommand(),
 		newAddAggregatorCommand(), newRemoveAggregatorCommand(), newReplaceCoordinatorCommand(), newOverrideRecoveryCommand(),
-		newClusterRevokeCommand(), newClusterRevocationsCommand(), newBackupCommand(), newRestoreCommand(),
+		newClusterRevokeCommand(), newClusterRevocationsCommand(), newClusterRotateKeyCommand(), newBackupCommand(), newRestoreCommand(),
 	)
 	return command
 }

@@ -2,9 +2,9 @@ package main
 
 import (
 	"context"
-	"crypto/ed25519"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -76,7 +76,7 @@ func exportEvidence(command *cobra.Command, cluster *client.Client, directory st
 	if err != nil {
 		return err
 	}
-	index.Receipts = nil
+	index.Receipts, index.KeyEpochs = nil, protocol.KeyEpochs{}
 	return printMessage(command, index, "Exported the evidence for versions 0 to %d of run %s to %s.", index.Version, index.Run, directory)
 }
 
@@ -93,6 +93,8 @@ func newVerifyCommand() *cobra.Command {
 	}
 	directory := command.Flags().String("directory", "", "a member's `directory`: use its pinned cluster key, and check the receipts and steps that it retains")
 	keyPath := command.Flags().String("cluster-key", "", "the cluster's public key `file`, "+identity.ClusterKeyFile)
+	asOf := command.Flags().Time("as-of", time.Time{}, []string{time.RFC3339, time.DateOnly},
+		"ignore the key rotations after this `time`, for evidence that you have kept since then (2026-01-31 or 2026-01-31T12:00:00Z)")
 	command.MarkFlagsOneRequired("directory", "cluster-key")
 	command.MarkFlagsMutuallyExclusive("directory", "cluster-key")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -100,11 +102,18 @@ func newVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		key, err := readTrustedInputs(*directory, *keyPath, &index)
+		keys, err := readTrustedInputs(*directory, *keyPath, &index)
 		if err != nil {
 			return err
 		}
-		summary, err := evidence.VerifyEvidence(command.Context(), arguments[0], index, key)
+		if keys, err = keys.AddEpochs(index.KeyEpochs); err != nil {
+			return withExitCode(exitCheckFailed, fmt.Errorf("verification failed: %w; the evidence was changed or is another cluster's, "+
+				"or --cluster-key is from before the first key rotation", err))
+		}
+		if !asOf.IsZero() {
+			keys = keys.RemoveEpochsAfter(*asOf)
+		}
+		summary, err := evidence.VerifyEvidence(command.Context(), arguments[0], index, keys)
 		if err != nil && command.Context().Err() == nil {
 			return withExitCode(exitCheckFailed, fmt.Errorf("verification failed: %w", err))
 		}
@@ -116,27 +125,30 @@ func newVerifyCommand() *cobra.Command {
 	return command
 }
 
-// readTrustedInputs returns the cluster key, and adds the receipts and terms of memberDirectory to index.
-func readTrustedInputs(memberDirectory, keyPath string, index *evidence.Index) (ed25519.PublicKey, error) {
+// readTrustedInputs returns the signing keys, and adds the receipts and terms of memberDirectory to index.
+func readTrustedInputs(memberDirectory, keyPath string, index *evidence.Index) (keys protocol.KeyChain, _ error) {
 	if memberDirectory == "" {
-		return identity.ReadClusterKey(keyPath)
+		return identity.ReadKeyChain(keyPath)
 	}
 	joined, err := member.LoadConfig(memberDirectory)
 	if err != nil {
-		return nil, err
+		return keys, err
 	}
 	receipts, err := member.ReadReceipts(memberDirectory)
 	if err != nil {
-		return nil, err
+		return keys, err
 	}
 	index.Receipts = append(index.Receipts, receipts...)
 	index.Terms, err = member.ReadRoundTerms(memberDirectory)
-	return joined.ClusterKey[:], err
+	return joined.GetKeyChain(), err
 }
 
 func printVerification(output io.Writer, summary evidence.Summary) {
 	fmt.Fprintf(output, "Verified run %s.\n", summary.Run)
 	fmt.Fprintf(output, "Manifests\tversions 0 to %d are signed and chained; the newest is %s\n", summary.Version, summary.Manifest)
+	if summary.IsForgeable {
+		fmt.Fprintln(output, "Keys\tonly a replaced key vouches for this evidence; unless you have kept it since before the rotation, export it again")
+	}
 	fmt.Fprintf(output, "Weights\tversions %d to %d match their manifests\n", summary.BaseVersion, summary.Version)
 	if summary.SummedRoundCount == 0 {
 		fmt.Fprintln(output, "Sums\tnot checked: the evidence has no updates")

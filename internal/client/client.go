@@ -5,7 +5,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,7 +42,9 @@ var ErrUnknownRoute = errors.New("the coordinator does not have this route; the 
 type Config struct {
 	HTTP         *http.Client
 	Coordinators []string // host:port
-	ClusterKey   ed25519.PublicKey
+	Keys         protocol.KeyChain
+	// StoreKeys, if set, receives the chain with each new epoch before the client uses it.
+	StoreKeys func(protocol.KeyChain) error
 	// CacheHTTP, if set, accepts only aggregators. A member's downloads then use the caches that its views list.
 	CacheHTTP *http.Client
 	// AttemptLimit bounds the attempts of one call; 0 retries until the context ends.
@@ -61,6 +62,7 @@ type Config struct {
 // Client is safe for concurrent use.
 type Client struct {
 	config Config
+	keys   *keyChainHolder
 	// downloadTime is when a download last received bytes.
 	downloadTime atomic.Pointer[time.Time]
 	// viewAddresses is the set of replicas that have answered with a view since the last failure.
@@ -80,7 +82,7 @@ type Client struct {
 
 // NewClient returns a client that starts at a random coordinator. config.Coordinators must not be empty.
 func NewClient(config Config) *Client {
-	client := &Client{config: config, speeds: newSpeedMonitor()}
+	client := &Client{config: config, keys: &keyChainHolder{chain: config.Keys}, speeds: newSpeedMonitor()}
 	client.SetCoordinators(config.Coordinators)
 	return client
 }
@@ -112,7 +114,9 @@ func (c *Client) GetCoordinators() []string {
 func (c *Client) SelectReplica(address string, attemptLimit int) *Client {
 	config := c.config
 	config.Coordinators, config.AttemptLimit = []string{address}, attemptLimit
-	return NewClient(config)
+	selected := NewClient(config)
+	selected.keys = c.keys
+	return selected
 }
 
 func (c *Client) getAddress() string {
@@ -212,18 +216,26 @@ func (c *Client) callRoute(ctx context.Context, message request, decode func(con
 	})
 }
 
-// callReplica is one attempt of callRoute.
+// callReplica is one attempt of callRoute. A bad signature may be from a key that is new to the client, so it then reads
+// the key epochs and calls decode again.
 func (c *Client) callReplica(ctx context.Context, address string, stallTimeout time.Duration, message request, decode func(content []byte) error) error {
+	content, err := c.readResponse(ctx, address, stallTimeout, message)
+	if err != nil {
+		return err
+	}
+	if err = decode(content); errors.Is(err, protocol.ErrBadSignature) && c.readKeyEpochs(ctx, address, stallTimeout) == nil {
+		return decode(content)
+	}
+	return err
+}
+
+func (c *Client) readResponse(ctx context.Context, address string, stallTimeout time.Duration, message request) ([]byte, error) {
 	body, err := c.sendRequest(ctx, address, stallTimeout, message)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer body.Close()
-	content, err := io.ReadAll(io.LimitReader(body, maximumMessageSize))
-	if err != nil {
-		return err
-	}
-	return decode(content)
+	return io.ReadAll(io.LimitReader(body, maximumMessageSize))
 }
 
 // callJSON sends input, unless it is nil, and decodes the response as T.

@@ -28,7 +28,7 @@ var clusterKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 // startReplicas serves handler on two addresses, and passes it the number of the request, starting at 1.
 func startReplicas(t *testing.T, attemptLimit int, handler func(number int64, writer http.ResponseWriter, request *http.Request)) *client.Client {
 	var requestCount atomic.Int64
-	config := client.Config{ClusterKey: clusterKey.Public().(ed25519.PublicKey), AttemptLimit: attemptLimit}
+	config := client.Config{Keys: protocol.KeyChain{ClusterKey: clusterKey.Public().(ed25519.PublicKey)}, AttemptLimit: attemptLimit}
 	for range 2 {
 		server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			handler(requestCount.Add(1), writer, request)

@@ -91,10 +91,13 @@ func (c *Client) newViewRequest(tag string, readiness protocol.Readiness) reques
 // pollReplica is one attempt of PollView.
 func (c *Client) pollReplica(ctx context.Context, address string, stallTimeout time.Duration, tag string, readiness protocol.Readiness) (view View, err error) {
 	err = c.callReplica(ctx, address, stallTimeout, c.newViewRequest(tag, readiness), func(content []byte) error {
-		if err := json.Unmarshal(content, &view.View); err != nil || view.Descriptor == nil {
+		if err := json.Unmarshal(content, &view.View); err != nil {
 			return err
 		}
-		descriptor, err := view.Descriptor.VerifyMessage(c.config.ClusterKey)
+		if err := c.requireKeyEpoch(ctx, address, stallTimeout, view.KeyEpoch); err != nil || view.Descriptor == nil {
+			return err
+		}
+		descriptor, err := view.Descriptor.VerifyMessage(c.GetKeyChain().GetNewestEpoch().Key)
 		if err != nil {
 			return err
 		}
@@ -144,7 +147,7 @@ func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, upda
 		if err = json.Unmarshal(content, &result.Signed); err != nil {
 			return err
 		}
-		if result.Receipt, err = result.Signed.VerifyMessage(c.config.ClusterKey); err != nil {
+		if result.Receipt, err = result.Signed.VerifyMessage(c.GetKeyChain().GetNewestEpoch().Key); err != nil {
 			return err
 		}
 		if result.Receipt.Update != expected {

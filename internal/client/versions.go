@@ -21,11 +21,15 @@ func (c *Client) requestManifest(ctx context.Context, run protocol.RunID, versio
 	message := newRequest(protocol.RouteManifest, run, version)
 	message.isManifest = true
 	message.path += fmt.Sprintf("?%s=%d", protocol.QueryMaximumUpdates, maximumUpdates)
-	err = c.callRoute(ctx, message, func(content []byte) (err error) {
-		if manifest, name, err = protocol.ParseMemberManifest(c.config.ClusterKey, content); err != nil {
+	err = c.callRoute(ctx, message, func(content []byte) error {
+		verified, err := protocol.ParseManifest(c.GetKeyChain(), content)
+		if err != nil {
 			return err
 		}
-		encoded = content
+		if verified.IsExcerpt() && verified.IsForgeable {
+			return fmt.Errorf("the excerpt of version %d is signed with a replaced key", verified.Version)
+		}
+		manifest, name, encoded = verified.Manifest, verified.Digest, content
 		return checkManifestVersion(manifest, run, version)
 	})
 	return manifest, name, encoded, err

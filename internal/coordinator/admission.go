@@ -53,7 +53,7 @@ func (c *coordinator) handleUpdate(call *apiCall) (_ any, err error) {
 	if receipt.Outcome == protocol.OutcomeStale {
 		c.counts.addStaleUpdate(call.member)
 	}
-	return protocol.SignMessage(c.Credentials.SigningKey, receipt)
+	return signMessage(c, receipt)
 }
 
 func (a *admission) admitUpdate(ctx context.Context) (receipt protocol.Receipt, err error) {
@@ -188,13 +188,14 @@ func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan rec
 	return outcome, err
 }
 
-// checkAgainstState looks the update up first, so that a saved, pending or stale update is unaffected by a key rotation.
+// checkAgainstState looks the update up first, so that a saved or pending update is unaffected by the key that signed it.
+// A key that the member has rotated may sign, because only the current key can present the update.
 func (a *admission) checkAgainstState(ctx context.Context, save *round.Save) (protocol.Outcome, error) {
 	outcome, isPending, err := a.lookUpOutcome(ctx, save)
 	if outcome == protocol.OutcomeSaved {
 		return outcome, nil
 	}
-	if !isPending && !bytes.Equal(a.header.PublicKey[:], a.call.peer.MemberKey) && (outcome != protocol.OutcomeStale || !a.isSignedWithRotatedKey()) {
+	if !isPending && !bytes.Equal(a.header.PublicKey[:], a.call.peer.MemberKey) && !a.isSignedWithRotatedKey() {
 		return "", protocol.NewRefusal(protocol.CodeBadSignature, "the update is not signed with the current key of member %d", save.Member)
 	}
 	return outcome, err

@@ -62,6 +62,10 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 		return nil, err
 	}
 	defer release()
+	keys, err := c.verifyKeyEpochs(listSignedEpochs(state)...)
+	if err != nil {
+		return nil, protocol.NewRefusal(protocol.CodeConflict, "the backup is from a cluster with another authority: %v", err)
+	}
 	for _, run := range state.Runs {
 		if isLost(run.Manifests[0]) {
 			continue
@@ -70,7 +74,7 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		if _, err := protocol.ParseManifest(c.Credentials.ClusterKey, content); err != nil {
+		if _, err := protocol.ParseManifest(keys, content); err != nil {
 			return nil, protocol.NewRefusal(protocol.CodeConflict, "the backup is from a cluster with another signing key: %v", err)
 		}
 	}

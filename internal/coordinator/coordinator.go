@@ -65,6 +65,8 @@ type coordinator struct {
 	backupLeases blobLeases
 	stagedPins   stagedPins
 	manifests    *lru.Cache[digest.Digest, protocol.Manifest]
+	// signingKeys holds the private keys in signingKeyDirectory, by public key.
+	signingKeys  sync.Map
 	partitioning atomic.Pointer[codec.Partitioning]
 	// trimMutex lets one request at a time spend CPU time and memory on encoding a part of a delta.
 	trimMutex sync.Mutex
@@ -122,6 +124,7 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("open replica %d: %w", c.Node.ID, err)
 	}
+	c.loadSigningKeys()
 	c.pool = mergepool.NewPool(mergepool.PoolConfig{
 		Client: c.newHTTPClient(identity.RoleAggregator), SelfAddress: c.Node.Address, Logger: c.Logger,
 		ReadPayload: c.readPayload, ListCoordinators: c.listCoordinators, ProbeAggregator: c.probeAggregator,

@@ -60,7 +60,7 @@ func (f *fixture) connectMember(key ed25519.PrivateKey, wrapTransport func(http.
 	httpClient := client.NewHTTPClient(tlsConfig, client.TransportOptions{})
 	httpClient.Transport = wrapTransport(httpClient.Transport)
 	return &testMember{key: key, Client: client.NewClient(client.Config{
-		HTTP: httpClient, Coordinators: f.cluster.Operator.Client.GetCoordinators(), ClusterKey: credentials.ClusterKey,
+		HTTP: httpClient, Coordinators: f.cluster.Operator.Client.GetCoordinators(), Keys: credentials.Keys,
 	})}
 }
 

@@ -100,7 +100,7 @@ func (c *coordinator) signExcerpt(call *apiCall) (response protocol.ExcerptRespo
 	if err != nil || len(manifest.Updates) <= limit {
 		return response, err
 	}
-	signed, err := protocol.SignMessage(c.Credentials.SigningKey, protocol.NewManifestExcerpt(manifest, name, call.member))
+	signed, err := signMessage(c, protocol.NewManifestExcerpt(manifest, name, call.member))
 	return protocol.ExcerptResponse{Excerpt: &signed}, err
 }
 

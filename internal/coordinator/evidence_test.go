@@ -56,7 +56,7 @@ func TestEvidenceIsCompleteIfItsVersionExpiresWhileOldManifestsAreDownloaded(t *
 	index, err := evidence.ExportEvidence(f.getContext(), slow.Client, directory, options)
 	require.NoError(t, err)
 	require.Greater(t, version, options.Version)
-	_, err = evidence.VerifyEvidence(t.Context(), directory, index, f.cluster.Operator.Credentials.ClusterKey)
+	_, err = evidence.VerifyEvidence(t.Context(), directory, index, f.cluster.Operator.Credentials.Keys)
 	require.NoError(t, err)
 }
 
@@ -89,6 +89,6 @@ func TestEvidenceOfMoreRoundsThanAreRetainedCompletesWhileTheRunContinues(t *tes
 	require.NoError(t, err)
 	require.Greater(t, version, uint32(versionCount))
 	require.LessOrEqual(t, index.BaseVersion, version-10+1, "every version that is still retained is covered")
-	_, err = evidence.VerifyEvidence(t.Context(), directory, index, f.cluster.Operator.Credentials.ClusterKey)
+	_, err = evidence.VerifyEvidence(t.Context(), directory, index, f.cluster.Operator.Credentials.Keys)
 	require.NoError(t, err)
 }

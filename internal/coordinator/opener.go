@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"time"
 
 	"sparsemerge/internal/coordinator/policy"
@@ -24,7 +25,11 @@ type roundOpener struct {
 }
 
 func planOpening(state *round.State, run *round.Run, sinceClose time.Duration) round.Opening {
-	return round.NewOpening(state, run, policy.PlanRound(state, run, sinceClose, recipe.PlanRound))
+	next := policy.PlanRound(state, run, sinceClose, recipe.PlanRound)
+	if next != nil {
+		_, _ = rand.Read(next.ChecksumKey[:]) // It never fails.
+	}
+	return round.NewOpening(state, run, next)
 }
 
 // addNextRound makes command open the round that follows its version. It returns the time since the close.

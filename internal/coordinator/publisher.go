@@ -26,7 +26,9 @@ type publisher struct {
 
 type publication struct {
 	command round.Publish
-	blobs   []replica.Blob
+	// manifest is signed for each attempt to commit it, because the signing key can change in between.
+	manifest protocol.Manifest
+	blobs    []replica.Blob
 }
 
 // unpublishedRound is a copy of what the publisher needs from the state.
@@ -38,10 +40,10 @@ type unpublishedRound struct {
 	uploadBytes int
 }
 
-// getChecksumKey returns the key of the checksums in current. Every coordinator can derive it, and no aggregator can.
-func (c *coordinator) getChecksumKey(current *round.Round) (key [32]byte) {
+// getChecksumKey returns the key of the checksums in current.
+func (c *coordinator) getChecksumKey(current *round.Round) [32]byte {
 	if !current.HasKeyedChecksums {
-		return key
+		return current.ChecksumKey
 	}
 	return digest.ComputeSHA256(append([]byte("sparsemerge checksum\n"), c.Credentials.SigningKey.Seed()...))
 }
@@ -100,10 +102,15 @@ func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound)
 			return fmt.Errorf("prepare version %d: %w", current.manifest.Version, err)
 		}
 	}
+	signed, keyEpoch, err := p.signManifest(p.prepared.manifest)
+	if err != nil {
+		return fmt.Errorf("sign version %d: %w", current.manifest.Version, err)
+	}
 	command := p.prepared.command
+	command.Manifest = signed.Digest
 	prepareTime := p.addNextRound(&command)
 	start := time.Now()
-	if _, err := p.executeCommand(ctx, &round.Command{Publish: &command}, p.prepared.blobs...); err != nil {
+	if _, err := p.executeCommand(ctx, &round.Command{Publish: &command, KeyEpoch: &keyEpoch}, append(p.prepared.blobs, signed)...); err != nil {
 		return fmt.Errorf("publish version %d: %w", command.Round, err)
 	}
 	p.prepared = nil
@@ -113,7 +120,7 @@ func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound)
 	return nil
 }
 
-// prepareVersion merges the round and signs its manifest.
+// prepareVersion merges the round and computes its manifest.
 func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRound) (_ *publication, err error) {
 	manifest, start := current.manifest, time.Now()
 	prepared := &publication{command: round.Publish{Run: manifest.Run, Round: manifest.Version}}
@@ -140,16 +147,19 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 	if manifest.Weights, err = p.advanceWeights(ctx, manifest, current.job.ParameterCount, merged.Delta); err != nil {
 		return nil, err
 	}
-	signed, err := p.signManifest(manifest)
-	prepared.command.Manifest, prepared.blobs = signed.Digest, append(prepared.blobs, signed)
-	return prepared, err
+	prepared.manifest = manifest
+	return prepared, nil
 }
 
-func (c *coordinator) signManifest(manifest protocol.Manifest) (blob replica.Blob, err error) {
-	signed, err := protocol.SignMessage(c.Credentials.SigningKey, manifest)
+// signManifest also returns the Command.KeyEpoch of the command that commits the manifest.
+func (c *coordinator) signManifest(manifest protocol.Manifest) (blob replica.Blob, keyEpoch uint64, _ error) {
+	key, keyEpoch, err := c.getSigningKey()
 	if err != nil {
-		return blob, err
+		return blob, 0, err
 	}
-	blob.Content, blob.Digest, err = signed.EncodeJSON()
-	return blob, err
+	signed, err := protocol.SignMessage(key, manifest)
+	if err == nil {
+		blob.Content, blob.Digest, err = signed.EncodeJSON()
+	}
+	return blob, keyEpoch, err
 }

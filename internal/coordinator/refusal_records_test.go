@@ -26,12 +26,21 @@ func TestStaleReceiptOutlivesKeyRotation(t *testing.T) {
 	require.NoError(t, second.RotateKey(f.getContext(), protocol.NewKeyRotation(second.key.Public().(ed25519.PublicKey), rotated.key)))
 	openHeader := f.createHeader(rotated, 2)
 	require.Equal(t, expected, f.submitUpdate(rotated.Client, late, protocol.OutcomeStale))
-	for name, update := range map[string][]byte{
-		"another key": f.signUpdate(first.key, header, 10, 1), "the old key in the open round": f.signUpdate(second.key, openHeader, 10, 1),
-	} {
-		_, _, err := rotated.SubmitUpdate(f.getContext(), f.run, update)
+	for name, header := range map[string]protocol.UpdateHeader{"closed round": header, "open round": openHeader} {
+		_, _, err := rotated.SubmitUpdate(f.getContext(), f.run, f.signUpdate(first.key, header, 10, 1))
 		require.Equal(t, protocol.CodeBadSignature, protocol.GetCode(err), name)
 	}
+}
+
+func TestUpdateFromBeforeAKeyRotationIsSavedOnlyIfTheNewKeyPresentsIt(t *testing.T) {
+	t.Parallel()
+	f := startRun(t, 2, func(*protocol.RunSettings) {})
+	original, rotated := f.members[0], f.createMember()
+	update := f.signUpdate(original.key, f.createHeader(original, 1), 10, 1)
+	require.NoError(t, original.RotateKey(f.getContext(), protocol.NewKeyRotation(original.key.Public().(ed25519.PublicKey), rotated.key)))
+	_, _, err := original.SubmitUpdate(f.getContext(), f.run, update)
+	require.Equal(t, protocol.CodeUnauthenticated, protocol.GetCode(err))
+	f.submitUpdate(rotated.Client, update, protocol.OutcomeSaved)
 }
 
 func TestLaggingReplicaDoesNotRefuseAnUpdateWithAStaleReceipt(t *testing.T) {

@@ -56,6 +56,7 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteWithdraw, member, c.handleWithdraw)
 
 	handle(protocol.RouteView, reader, c.handleView)
+	handle(protocol.RouteKeyEpochs, reader, c.handleKeyEpochs)
 	handle(protocol.RouteSpecification, reader, c.handleSpecification)
 	handle(protocol.RouteCoordinateMap, reader, c.handleCoordinateMap)
 	handle(protocol.RouteManifest, reader, c.handleManifest)
@@ -81,6 +82,10 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteRestore, operator, c.handleRestore)
 	handle(protocol.RouteGetRevocations, operator, c.handleGetRevocations)
 	handle(protocol.RouteAddRevocations, operator, c.handleAddRevocations)
+	handle(protocol.RouteSigningKeyState, operator, c.handleSigningKeyState)
+	handle(protocol.RouteAddKeyEpoch, operator, c.handleAddKeyEpoch)
+	handle(protocol.RouteStoreSigningKey, access{roles: []identity.Role{identity.RoleOperator, identity.RoleCoordinator}}, c.handleStoreSigningKey)
+	handle(protocol.RouteRequestSigningKey, access{roles: []identity.Role{identity.RoleCoordinator}}, c.handleSigningKeyRequest)
 	handle(protocol.RouteReplaceReplica, operator, c.handleReplaceReplica)
 	handle(protocol.RouteOverrideRecovery, access{roles: operator.roles, skipsBarrier: true}, c.handleOverrideRecovery)
 

@@ -59,7 +59,7 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 		FormatVersion: protocol.ManifestFormatVersion, Run: request.Run, Specification: request.Specification,
 		Weights: weights.ComputeDigest(partitioning, values), Scale: 1, Updates: []protocol.SavedUpdate{},
 	}
-	signed, err := c.signManifest(manifest)
+	signed, keyEpoch, err := c.signManifest(manifest)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 		return nil, err
 	}
 	create.SourceManifest = c.findSourceManifest(ctx, manifest)
-	return c.executeOperatorCommand(call, &round.Command{CreateRun: create}, append(blobs, signed)...)
+	return c.executeOperatorCommand(call, &round.Command{CreateRun: create, KeyEpoch: &keyEpoch}, append(blobs, signed)...)
 }
 
 // findSourceManifest returns the manifest of the newest run's result if initial has its weights, and otherwise zero. An

@@ -45,7 +45,7 @@ func (c *coordinator) loadManifest(name digest.Digest) (protocol.Manifest, error
 	if err != nil {
 		return protocol.Manifest{}, err
 	}
-	manifest, err := protocol.ParseManifest(c.Credentials.ClusterKey, content)
+	manifest, err := protocol.DecodeManifest(content)
 	if err == nil {
 		c.manifests.Add(name, manifest)
 	}

@@ -31,7 +31,7 @@ func (c *coordinator) getReport() protocol.ReplicaReport {
 			CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, Recovering: status.Recovering,
 			AwaitedPeers: status.AwaitedPeers, DiskError: status.DiskError, CertificateExpiry: c.Credentials.GetExpiry(),
 			MissingBlobCount: status.MissingBlobCount, LostBlobCount: status.LostBlobCount, UnrevokedIDs: c.listUnrevokedIDs(status.RetiredIDs),
-			FailingSources: status.FailingSources, AwaitsUpgrade: !c.machine.isUpgraded(),
+			FailingSources: status.FailingSources, AwaitsUpgrade: !c.machine.isUpgraded(), IsAwaitingSigningKey: c.isAwaitingSigningKey(),
 		},
 		Aggregators: c.pool.ListAggregators(),
 	}
@@ -102,7 +102,10 @@ func (c *coordinator) getStatus(ctx context.Context) (status protocol.Status) {
 	group.Go(func() { readiness = c.collectReadiness(ctx) })
 	reports := c.collectReports(ctx)
 	group.Wait()
-	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) { status = state.GetStatus(elapsed) })
+	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) {
+		status = state.GetStatus(elapsed)
+		status.IsKeyRotationDue = state.IsKeyRotationDue
+	})
 	for index, member := range status.Members {
 		status.Members[index].Readiness = cmp.Or(readiness[member.ID], protocol.ReadinessIdle)
 	}

@@ -39,6 +39,7 @@ func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
 		{name: "probe quorum", step: c.probeQuorum, getInterval: func() time.Duration { return quorumProbeInterval }},
 		{name: "count refusals", step: c.flushCounts, getInterval: func() time.Duration { return countFlushInterval }},
 		c.newMembershipTask(),
+		{name: "request signing key", step: c.requestSigningKey, followsProgress: true},
 		{name: "follow versions", step: c.followVersions, followsProgress: true},
 		{name: "commit elapsed time", step: c.commitElapsedTime, getInterval: c.getTickDelay, followsProgress: true},
 		{name: "open round", isLeaderOnly: true, step: opener.openRound, getInterval: opener.getInterval, followsProgress: true, events: c.machine.enrolments},

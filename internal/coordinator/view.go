@@ -108,7 +108,7 @@ func (c *coordinator) completeView(view protocol.View, descriptor *protocol.Desc
 	if descriptor == nil {
 		return view, nil
 	}
-	signed, err := protocol.SignMessage(c.Credentials.SigningKey, *descriptor)
+	signed, err := signMessage(c, *descriptor)
 	view.Descriptor = &signed
 	return view, err
 }

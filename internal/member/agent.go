@@ -164,7 +164,7 @@ func (a *agent) openDirectory() (err error) {
 		return err
 	}
 	a.storedRevocations = a.config.Revocations
-	if a.cluster, err = a.config.newClient(a.key, clientOptions{dialContext: a.dialCounted, onFailure: func(address string, err error) {
+	if a.cluster, err = a.config.newClient(a.key, clientOptions{lockedDirectory: a.directory, dialContext: a.dialCounted, onFailure: func(address string, err error) {
 		a.reportError(fmt.Errorf("%s: %w", address, err))
 	}}); err != nil {
 		return err

@@ -53,6 +53,15 @@ type Config struct {
 	// transfer. It is 0 because it delays each failover; see journal/pipelined-rounds.md.
 	ExtraStallSeconds uint8                `toml:"extra_stall_seconds,omitempty"`
 	Revocations       protocol.Revocations `toml:"revocations,omitempty" comment:"Revoked certificates. The agent keeps this table up to date."`
+
+	// keys has the epochs of identity.ClusterKeyFile, which a member directory gets with the first rotation.
+	keys protocol.KeyChain
+}
+
+// GetKeyChain returns the cluster's signing keys, as far as the directory has them.
+func (c Config) GetKeyChain() protocol.KeyChain {
+	c.keys.ClusterKey, c.keys.Authority = c.ClusterKey[:], c.Authority
+	return c.keys
 }
 
 // PublicKey is an Ed25519 public key whose text form is hexadecimal.
@@ -91,6 +100,10 @@ func LoadConfig(directory string) (Config, error) {
 	if err := checkProxy(loaded.Proxy); err != nil {
 		return loaded, fmt.Errorf("%s: %w", path, err)
 	}
+	var err error
+	if loaded.keys, err = identity.LoadKeyEpochs(directory, loaded.GetKeyChain()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return loaded, fmt.Errorf("%w; restore the file, or delete it and the agent downloads it again", err)
+	}
 	return loaded, nil
 }
 
@@ -114,6 +127,8 @@ type clientOptions struct {
 	attemptLimit int
 	onFailure    func(address string, err error)
 	dialContext  func(ctx context.Context, network, address string) (net.Conn, error)
+	// lockedDirectory, if set, receives each new key epoch.
+	lockedDirectory string
 }
 
 func (c Config) newClient(key ed25519.PrivateKey, options clientOptions) (*client.Client, error) {
@@ -125,8 +140,12 @@ func (c Config) newClient(key ed25519.PrivateKey, options clientOptions) (*clien
 		return nil, err
 	}
 	httpClient.Transport = gatedTransport{httpClient.Transport}
+	storeKeys := func(keys protocol.KeyChain) error { return identity.StoreKeyChain(options.lockedDirectory, keys) }
+	if options.lockedDirectory == "" {
+		storeKeys = nil
+	}
 	return client.NewClient(client.Config{
-		HTTP: httpClient, CacheHTTP: cacheHTTP, Coordinators: c.Coordinators, ClusterKey: c.ClusterKey[:],
+		HTTP: httpClient, CacheHTTP: cacheHTTP, Coordinators: c.Coordinators, Keys: c.GetKeyChain(), StoreKeys: storeKeys,
 		AttemptLimit: options.attemptLimit, OnFailure: options.onFailure, AddRevocations: revocations.AddRevocations,
 		ExtraStallTime: time.Duration(c.ExtraStallSeconds) * time.Second,
 	}), nil

@@ -71,7 +71,8 @@ func JoinWithOptions(ctx context.Context, directory string, invitation protocol.
 		return Identity{}, err
 	}
 	var hasUnansweredAttempt atomic.Bool
-	cluster, err := joined.newClient(key, clientOptions{attemptLimit: commandAttemptLimit, onFailure: func(string, error) { hasUnansweredAttempt.Store(true) }})
+	enrolmentOptions := clientOptions{attemptLimit: commandAttemptLimit, lockedDirectory: directory, onFailure: func(string, error) { hasUnansweredAttempt.Store(true) }}
+	cluster, err := joined.newClient(key, enrolmentOptions)
 	if err != nil {
 		return Identity{}, err
 	}
@@ -79,7 +80,7 @@ func JoinWithOptions(ctx context.Context, directory string, invitation protocol.
 	if isPending && protocol.GetCode(err) == protocol.CodeBadInvitation { // An earlier attempt may have taken effect.
 		if acceptedKey, keyError := selectAcceptedPendingKey(ctx, directory, joined); keyError == nil {
 			key = acceptedKey
-			if cluster, err = joined.newClient(key, clientOptions{attemptLimit: commandAttemptLimit}); err == nil {
+			if cluster, err = joined.newClient(key, enrolmentOptions); err == nil {
 				enrolment, err = cluster.EnrolMember(ctx, invitation.Token)
 			}
 		}
@@ -88,6 +89,9 @@ func JoinWithOptions(ctx context.Context, directory string, invitation protocol.
 		if isPending {
 			discardRefusedKey(ctx, directory, joined, err, hasUnansweredAttempt.Load())
 		}
+		return Identity{}, explainError(err)
+	}
+	if err := cluster.FetchKeyEpochs(ctx, invitation.KeyEpoch); err != nil {
 		return Identity{}, explainError(err)
 	}
 	joined.Member, joined.Name = enrolment.Member, enrolment.Name

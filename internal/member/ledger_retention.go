@@ -81,7 +81,7 @@ func (a *agent) isRecordDisputed(ctx context.Context, record LedgerRecord, view 
 	receipt := protocol.Receipt{Run: record.Terms.Run, Member: view.Member.ID, Round: record.Terms.Round}
 	if record.Receipt != nil {
 		var err error
-		if receipt, err = record.Receipt.VerifyMessage(a.config.ClusterKey[:]); err != nil {
+		if receipt, _, err = record.Receipt.FindSigner(a.cluster.GetKeyChain()); err != nil {
 			return false, nil //nolint:nilerr // Without a valid signature, a receipt proves nothing.
 		}
 	} else if !hasTerms {

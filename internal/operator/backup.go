@@ -84,7 +84,7 @@ func (o *Operator) CreateBackup(ctx context.Context, directory string, waitTimeo
 	summary.ByteCount += int64(len(backup.State))
 	summary.UnpublishedUpdateCount = unpublishedCount
 	index := backupIndex{FormatVersion: backupFormatVersion, BackupSummary: summary, State: digest.ComputeSHA256(backup.State), Blobs: backup.Blobs}
-	index.Authority, index.ClusterKey = o.Credentials.AuthorityDigest, o.Credentials.ClusterKey
+	index.Authority, index.ClusterKey = o.Credentials.AuthorityDigest, o.Credentials.Keys.ClusterKey
 	if err := durable.WriteFile(getBackupBlobPath(directory, index.State), backup.State); err != nil {
 		return BackupSummary{}, err
 	}
@@ -187,7 +187,7 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (BackupS
 	if err != nil {
 		return BackupSummary{}, err
 	}
-	if index.ClusterKey != nil && (!index.ClusterKey.Equal(o.Credentials.ClusterKey) || index.Authority != o.Credentials.AuthorityDigest) {
+	if index.ClusterKey != nil && (!index.ClusterKey.Equal(o.Credentials.Keys.ClusterKey) || index.Authority != o.Credentials.AuthorityDigest) {
 		return BackupSummary{}, protocol.NewRefusal(protocol.CodeConflict, "the backup is from a cluster with another signing key or authority, "+
 			"so its members could not connect; use the directory of the cluster with authority %s", index.Authority)
 	}

@@ -146,6 +146,11 @@ func (o *Operator) IsFormerCoordinator(name string) bool {
 		slices.ContainsFunc(o.Cluster.Coordinators, func(server config.Server) bool { return server.ID > id })
 }
 
+// IsOnlyCoordinator reports whether name is the coordinator of a cluster that has no other.
+func (o *Operator) IsOnlyCoordinator(name string) bool {
+	return len(o.Cluster.Coordinators) == 1 && o.ListNodes()[0].Name == name
+}
+
 // prepareRevocation returns the cutoff for name. It issues a new certificate unless name is a former coordinator.
 func (o *Operator) prepareRevocation(ctx context.Context, name string) (time.Time, error) {
 	if !o.IsFormerCoordinator(name) {
@@ -171,6 +176,7 @@ func (o *Operator) RemoveAggregator(ctx context.Context, id uint64) (provision.N
 }
 
 // RevokeCertificates revokes all certificates of name. It first issues a new one unless name is a former coordinator.
+// It then replaces a signing key that name has, except for the only coordinator, which first needs its new certificate.
 func (o *Operator) RevokeCertificates(ctx context.Context, name string) (_ protocol.Revocations, err error) {
 	cutoff, err := o.prepareRevocation(ctx, name)
 	if err != nil {
@@ -197,6 +203,11 @@ func (o *Operator) RevokeCertificates(ctx context.Context, name string) (_ proto
 	if err := reopened.waitForRevocation(ctx, name); err != nil {
 		return nil, fmt.Errorf("a node that has missed the revocation may still obey the earlier certificates of %s; "+
 			"start the other coordinators, finish any replacement, and repeat the command: %w", name, err)
+	}
+	if protocol.IsCoordinatorName(name) && !o.IsOnlyCoordinator(name) {
+		if err := reopened.rotateKeyIfDue(ctx); err != nil {
+			return nil, fmt.Errorf("%s is revoked, but may still have the signing key; run `sparsemerge cluster rotate-key`: %w", name, err)
+		}
 	}
 	return revocations, nil
 }

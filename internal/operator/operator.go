@@ -3,11 +3,13 @@ package operator
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
 
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator/provision"
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/identity"
@@ -71,7 +73,13 @@ func openWithRole(directory, credentialsDirectory string, role identity.Role) (*
 		Directory: directory, Cluster: cluster, Credentials: credentials,
 		HTTP: credentials.EnforceRevocations(client.NewHTTPClient(credentials.GetClientTLS(), transport)), CoordinatorHTTP: httpClient,
 		Client: client.NewClient(client.Config{
-			HTTP: httpClient, Coordinators: cluster.ListOperatorAddresses(), ClusterKey: credentials.ClusterKey, AttemptLimit: attemptLimit,
+			HTTP: httpClient, Coordinators: cluster.ListOperatorAddresses(), Keys: credentials.Keys, AttemptLimit: attemptLimit,
+			StoreKeys: func(chain protocol.KeyChain) error {
+				if err := provision.StoreKeyChain(directory, chain); err != nil { // A read-only directory can still run most commands.
+					slog.Warn("the key epochs are not stored in the cluster directory", "error", err)
+				}
+				return nil
+			},
 		}),
 	}, nil
 }

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator/provision"
 	"sparsemerge/internal/platform/identity"
@@ -55,7 +55,7 @@ func (o *Operator) fetchRevocations(ctx context.Context) (_ protocol.Revocations
 
 // listOtherMembers returns the addresses of the voters and the learner, except name.
 func (o *Operator) listOtherMembers(ctx context.Context, name string) (addresses []string, err error) {
-	if len(o.Cluster.Coordinators) == 1 && o.ListNodes()[0].Name == name {
+	if o.IsOnlyCoordinator(name) {
 		return nil, nil // It cannot answer until it has its new certificate.
 	}
 	status, err := o.Client.GetStatus(ctx)
@@ -70,33 +70,47 @@ func (o *Operator) listOtherMembers(ctx context.Context, name string) (addresses
 // waitForRevocation returns once name and the coordinators that may lack a committed revocation are too few for a
 // lease, and every lease from before that has expired. A learner and the voter that it replaces both confirm leases.
 func (o *Operator) waitForRevocation(ctx context.Context, name string) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	addresses, err := o.listOtherMembers(ctx, name)
 	if err != nil {
 		return err
 	}
 	minorityCount := len(o.Cluster.Coordinators) / 2
 	requiredCount := minorityCount + 1
-	if strings.HasPrefix(name, string(identity.RoleCoordinator)+"-") {
+	if protocol.IsCoordinatorName(name) {
 		requiredCount = len(addresses) - max(minorityCount-1, 0)
 	}
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses))) // A learner may have its voter's address.
 	if len(addresses) < requiredCount {
 		return fmt.Errorf("%d coordinators must store it, but only %d can run until the replacement is complete", requiredCount, len(addresses))
 	}
+	err = o.callReplicas(ctx, addresses, requiredCount, func(ctx context.Context, replica *client.Client) error {
+		_, err := replica.GetRevocations(ctx) // The request starts with a read barrier.
+		return err
+	})
+	if err == nil {
+		time.Sleep(identity.LeaseDuration)
+	}
+	return err
+}
+
+// callReplicas passes a client of each address to call, all at once, and returns once requiredCount calls have succeeded.
+func (o *Operator) callReplicas(ctx context.Context, addresses []string, requiredCount int, call func(context.Context, *client.Client) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	results := make(chan error, len(addresses))
 	for _, address := range addresses {
-		go func() {
-			_, err := o.Client.SelectReplica(address, 0).GetRevocations(ctx) // The request starts with a read barrier.
-			results <- err
-		}()
+		go func() { results <- call(ctx, o.Client.SelectReplica(address, 0)) }()
 	}
-	for range requiredCount {
-		if err := <-results; err != nil {
-			return err
+	err := fmt.Errorf("the cluster has %d coordinator addresses, expected at least %d", len(addresses), requiredCount)
+	for range addresses {
+		if result := <-results; result != nil {
+			err = result
+		} else if requiredCount--; requiredCount == 0 {
+			break
 		}
 	}
-	time.Sleep(identity.LeaseDuration)
+	if requiredCount > 0 {
+		return err
+	}
 	return nil
 }

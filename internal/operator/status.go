@@ -65,7 +65,7 @@ func (o *Operator) FindLeader(ctx context.Context) (leader uint64, err error) {
 
 // WaitUntilHealthy waits until every coordinator of the cluster file serves linearizable reads and knows every
 // aggregator as healthy from a heartbeat after this call. The cluster then tolerates the loss of a node.
-// It also calls updateDirectory. That can take long, so the check that decides the result follows it.
+// It also calls updateDirectory and rotateKeyIfDue. Those can take long, so the check that decides the result follows them.
 func (o *Operator) WaitUntilHealthy(ctx context.Context) error {
 	err := waitUntilSuccess(ctx, func() error {
 		if _, err := o.checkReplicas(ctx, math.MaxInt64); err != nil {
@@ -73,6 +73,9 @@ func (o *Operator) WaitUntilHealthy(ctx context.Context) error {
 		}
 		return o.updateDirectory(ctx)
 	})
+	if err == nil {
+		err = o.rotateKeyIfDue(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -136,6 +139,8 @@ func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaRepo
 		return fmt.Errorf("still fetching %d missing blobs", replica.MissingBlobCount)
 	case len(replica.FailingSources) > 0:
 		return fmt.Errorf("blob transfers from coordinators %v fail", replica.FailingSources)
+	case replica.IsAwaitingSigningKey:
+		return errors.New("no peer has sent it the signing key; if none has that, run `sparsemerge cluster rotate-key`")
 	case replica.Leader == 0:
 		return errors.New("no leader is known")
 	}

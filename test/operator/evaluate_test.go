@@ -60,7 +60,7 @@ func TestEvaluationContinuesAfterAnOutageThatExceedsTheAttemptLimit(t *testing.T
 	var failureCount atomic.Int32
 	cluster := *c.cluster.Operator
 	cluster.Client = client.NewClient(client.Config{
-		HTTP: cluster.CoordinatorHTTP, Coordinators: cluster.Cluster.ListCoordinators(), ClusterKey: cluster.Credentials.ClusterKey,
+		HTTP: cluster.CoordinatorHTTP, Coordinators: cluster.Cluster.ListCoordinators(), Keys: cluster.Credentials.Keys,
 		AttemptLimit: attemptLimit, OnFailure: func(string, error) { failureCount.Add(1) },
 	})
 	var versions []uint32

@@ -134,7 +134,7 @@ func (s shell) forceSnapshotAndAuditArchive(proxyURL string) {
 	credentials := s.loadOperatorCredentials()
 	cluster := client.NewClient(client.Config{
 		HTTP:         client.NewHTTPClient(credentials.GetClientTLS(), client.TransportOptions{Proxy: proxyURL}),
-		Coordinators: []string{storedAddress}, ClusterKey: credentials.ClusterKey,
+		Coordinators: []string{storedAddress}, Keys: credentials.Keys,
 	})
 	for index := range uint32(snapshotEntryCount) {
 		change := protocol.MemberChange{Name: savedMemberPath, Action: protocol.ActionSetWeight, ContractCount: 150000 + index%2}

@@ -20,6 +20,8 @@ type Command struct {
 	Number uint64 `json:"number,omitzero"`
 	// MemberKey authenticated the member's request that caused the command, which has an effect only while that key is valid.
 	MemberKey ed25519.PublicKey `json:"member_key,omitempty"`
+	// KeyEpoch is the number of the epoch whose key has signed the command's manifest. No later epoch may have started.
+	KeyEpoch *uint64 `json:"key_epoch,omitempty"`
 
 	Invite         *Invite         `json:"invite,omitempty"`
 	Enrol          *Enrol          `json:"enrol,omitempty"`
@@ -50,6 +52,7 @@ type Command struct {
 	Upgrade       *Upgrade       `json:"upgrade,omitempty"`
 
 	RevokeCertificates *RevokeCertificates `json:"revoke_certificates,omitempty"`
+	AddKeyEpoch        *AddKeyEpoch        `json:"add_key_epoch,omitempty"`
 	RecordConnection   *RecordConnection   `json:"record_connection,omitempty"`
 	RecordStateMark    *RecordStateMark    `json:"record_state_mark,omitempty"`
 	RecordAbstention   *RecordAbstention   `json:"record_abstention,omitempty"`
@@ -114,6 +117,7 @@ func (c *Command) getOperation() operation {
 		{c.RecordContacts != nil, c.RecordContacts},
 		{c.Withdraw != nil, c.Withdraw},
 		{c.RevokeCertificates != nil, c.RevokeCertificates},
+		{c.AddKeyEpoch != nil, c.AddKeyEpoch},
 		{c.RecordConnection != nil, c.RecordConnection},
 		{c.RecordStateMark != nil, c.RecordStateMark},
 		{c.RecordAbstention != nil, c.RecordAbstention},
@@ -141,6 +145,9 @@ func (s *State) decideCommand(command *Command) decision {
 	outcome, err := command.getOperation().computeDecision(s, command)
 	if refusal, isRefused := errors.AsType[*protocol.Refusal](err); isRefused {
 		return decision{result: Result{Refusal: refusal}}
+	}
+	if outcome.effect != nil && command.KeyEpoch != nil && *command.KeyEpoch != s.GetKeyEpoch().Number {
+		return decision{result: Result{Refusal: protocol.NewRefusal(protocol.CodeUnavailable, "the signing key was replaced during the request; retry")}}
 	}
 	if outcome.effect == nil && command.Number != 0 {
 		outcome.effect = func(auditor) {} // It raises CommandCount, or a delayed command could undo what this one confirms.

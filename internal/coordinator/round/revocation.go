@@ -20,6 +20,9 @@ func (c *RevokeCertificates) computeDecision(s *State, _ *Command) (decision, er
 		return decision{}, nil
 	}
 	return decision{effect: func(log auditor) {
+		for name, cutoff := range union {
+			s.IsKeyRotationDue = s.IsKeyRotationDue || (protocol.IsCoordinatorName(name) && cutoff.After(s.Revocations[name]))
+		}
 		s.Revocations = union
 		for _, name := range slices.Sorted(maps.Keys(c.Revocations)) {
 			log(protocol.AuditRecord{

@@ -22,7 +22,9 @@ type Round struct {
 	Reservations Reservations  `json:"hold"`
 	// Target is the elapsed time at which the members' uploads should be complete, or 0 if they have no common end.
 	Target time.Duration `json:"target,omitzero"`
-	// HasKeyedChecksums is true if the checksums of the round's updates use the coordinators' secret.
+	// ChecksumKey is the random secret of the checksums of the round's updates, which no aggregator may learn.
+	ChecksumKey digest.Digest `json:"checksum_key,omitzero"`
+	// HasKeyedChecksums is true if release 0.5.0 has opened the round, and derived that secret from the first signing key.
 	HasKeyedChecksums bool `json:"has_keyed_checksums,omitzero"`
 	// AwaitsTrainers keeps Elapsed at 0 until a member is ready or sends an update.
 	AwaitsTrainers bool `json:"awaits_trainers,omitzero"`
@@ -120,7 +122,7 @@ func (s *State) openRound(run *Run, opening Opening) {
 			delete(next.Reservations.Awaited, id)
 		}
 	}
-	next.Saved, next.HasKeyedChecksums = map[uint32]SavedUpdate{}, true
+	next.Saved = map[uint32]SavedUpdate{}
 	run.Round, run.PlannedRoundCount = next, run.TrainedRoundCount+next.Descriptor.RemainingRounds
 }
 

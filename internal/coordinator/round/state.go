@@ -23,6 +23,9 @@ type State struct {
 	Revocations protocol.Revocations `json:"revocations,omitempty"`
 	// CommandCount counts the commands with an idempotency key that had an effect or a Number.
 	CommandCount uint64 `json:"command_count,omitzero"`
+	// KeyEpochs are in ascending order. IsKeyRotationDue holds from a restore or the revocation of a coordinator until the next one.
+	KeyEpochs        []KeyEpoch `json:"key_epochs,omitempty"`
+	IsKeyRotationDue bool       `json:"is_key_rotation_due,omitzero"`
 
 	membersByKey  map[string]*Member
 	membersByName map[string]*Member

@@ -10,6 +10,13 @@ import (
 // ComputeViewTag returns a text that changes whenever the view of any member changes for a reason other than that
 // member's own state.
 func (s *State) ComputeViewTag() string {
+	if number := s.GetKeyEpoch().Number; number > 0 {
+		return fmt.Sprintf("%s.%d", s.computeRunTag(), number)
+	}
+	return s.computeRunTag()
+}
+
+func (s *State) computeRunTag() string {
 	run := s.GetLastRun()
 	if run == nil || run.Ending == protocol.RunRestored {
 		return string(protocol.RunNone)
@@ -24,7 +31,7 @@ func (s *State) ComputeViewTag() string {
 // BuildView returns the view of member, or of the operator if member is nil, and the descriptor that the caller signs
 // into it. elapsed is the time that has passed in the open round.
 func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View, *protocol.Descriptor) {
-	view := protocol.View{Tag: s.ComputeViewTag(), RunState: protocol.RunNone, Revocations: s.Revocations}
+	view := protocol.View{Tag: s.ComputeViewTag(), RunState: protocol.RunNone, Revocations: s.Revocations, KeyEpoch: s.GetKeyEpoch().Number}
 	view.Tag += s.Revocations.FormatTag()
 	if member != nil {
 		view.Tag += "." + string(member.State)

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
@@ -47,23 +48,41 @@ func NewManifestExcerpt(manifest Manifest, manifestDigest digest.Digest, member 
 	return excerpt
 }
 
-// ParseMemberManifest verifies an encoded signed manifest or an ExcerptResponse, and also returns the digest of the
-// complete manifest.
-func ParseMemberManifest(key ed25519.PublicKey, content []byte) (Manifest, digest.Digest, error) {
-	var response ExcerptResponse
+// VerifiedManifest is the result of ParseManifest.
+type VerifiedManifest struct {
+	Manifest
+	// Digest is that of the complete signed manifest.
+	Digest digest.Digest
+	// IsForgeable is true if only a replaced key vouches for the content. A later manifest vouches for a complete one, but
+	// not for an excerpt.
+	IsForgeable bool
+}
+
+// ParseManifest verifies an encoded signed manifest or an ExcerptResponse.
+func ParseManifest(keys KeyChain, content []byte) (verified VerifiedManifest, err error) {
+	var response struct {
+		ExcerptResponse
+		Signed[Manifest]
+	}
 	if err := json.Unmarshal(content, &response); err != nil {
-		return Manifest{}, digest.Digest{}, fmt.Errorf("decode manifest response: %w", err)
+		return verified, fmt.Errorf("decode manifest response: %w", err)
 	}
+	var signer ed25519.PublicKey
 	if response.Excerpt == nil {
-		manifest, err := ParseManifest(key, content)
-		return manifest, digest.ComputeSHA256(content), err
+		verified.Digest = digest.ComputeSHA256(content)
+		verified.Manifest, signer, err = response.FindSigner(keys)
+	} else {
+		var excerpt ManifestExcerpt
+		excerpt, signer, err = response.Excerpt.FindSigner(keys)
+		verified.Manifest, verified.Digest = excerpt.Manifest, excerpt.Digest
+		verified.excerptMember, verified.excerptWeight = excerpt.Member, excerpt.SavedWeight
 	}
-	excerpt, err := response.Excerpt.VerifyMessage(key)
-	if err != nil {
-		return Manifest{}, digest.Digest{}, err
+	if err = cmp.Or(err, verified.checkFormatVersion()); err != nil {
+		return VerifiedManifest{}, err
 	}
-	excerpt.Manifest.excerptMember, excerpt.Manifest.excerptWeight = excerpt.Member, excerpt.SavedWeight
-	return excerpt.Manifest, excerpt.Digest, excerpt.Manifest.checkFormatVersion()
+	isStated, err := keys.checkManifest(signer, ManifestReference{Run: verified.Run, Version: verified.Version, Digest: verified.Digest})
+	verified.IsForgeable = !signer.Equal(keys.GetNewestEpoch().Key) && (response.Excerpt != nil || !isStated)
+	return verified, err
 }
 
 // IsExcerpt reports whether m is from a ManifestExcerpt.

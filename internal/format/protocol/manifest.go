@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -54,17 +53,15 @@ type Manifest struct {
 
 func (Manifest) getSigningContext() string { return "sparsemerge manifest\n" }
 
-// ParseManifest verifies and decodes an encoded signed manifest.
-func ParseManifest(key ed25519.PublicKey, content []byte) (Manifest, error) {
-	var signed Signed[Manifest]
+// DecodeManifest decodes an encoded signed manifest whose digest is trusted. It ignores the signature.
+func DecodeManifest(content []byte) (Manifest, error) {
+	var signed struct {
+		Body Manifest `json:"body"`
+	}
 	if err := json.Unmarshal(content, &signed); err != nil {
 		return Manifest{}, fmt.Errorf("decode signed manifest: %w", err)
 	}
-	manifest, err := signed.VerifyMessage(key)
-	if err != nil {
-		return manifest, err
-	}
-	return manifest, manifest.checkFormatVersion()
+	return signed.Body, signed.Body.checkFormatVersion()
 }
 
 func (m Manifest) checkFormatVersion() error {

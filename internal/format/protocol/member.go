@@ -50,7 +50,14 @@ type Invitation struct {
 	Coordinators []string          `json:"coordinators"`
 	Authority    digest.Digest     `json:"authority"`
 	ClusterKey   ed25519.PublicKey `json:"cluster_key"`
-	Token        string            `json:"token"`
+	// KeyEpoch is the Number of an epoch that the member must have before it trusts any signature.
+	KeyEpoch uint64 `json:"key_epoch,omitzero"`
+	Token    string `json:"token"`
+}
+
+// GetKeyChain returns the chain without any epoch.
+func (i Invitation) GetKeyChain() KeyChain {
+	return KeyChain{ClusterKey: i.ClusterKey, Authority: i.Authority}
 }
 
 // NewInvitationToken returns a random token. Coordinators store only its digest.

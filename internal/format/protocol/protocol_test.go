@@ -84,7 +84,7 @@ func TestASignatureSurvivesIndentationButNotAChangeOfType(t *testing.T) {
 	receipt, err := signed.VerifyMessage(publicKey)
 	require.NoError(t, err)
 	require.Equal(t, protocol.OutcomeSaved, receipt.Outcome)
-	_, err = protocol.ParseManifest(publicKey, indented)
+	_, err = protocol.ParseManifest(protocol.KeyChain{ClusterKey: publicKey}, indented)
 	require.ErrorIs(t, err, protocol.ErrBadSignature)
 }
 
@@ -122,7 +122,7 @@ func FuzzParseMessages(f *testing.F) {
 	f.Add(manifest)
 	f.Add([]byte(invitation))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if parsed, err := protocol.ParseManifest(publicKey, content); err == nil {
+		if parsed, err := protocol.ParseManifest(protocol.KeyChain{ClusterKey: publicKey}, content); err == nil {
 			require.Equal(t, run, parsed.Run)
 		}
 		if parsed, err := protocol.ParseInvitation(string(content)); err == nil {

@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"maps"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -26,6 +27,9 @@ const (
 // name whose validity starts before the cutoff is revoked, including those that renewals have superseded.
 // The map is never modified in place.
 type Revocations map[string]time.Time
+
+// IsCoordinatorName reports whether name is the common name of a coordinator's certificates.
+func IsCoordinatorName(name string) bool { return strings.HasPrefix(name, "coordinator-") }
 
 // IsRevoked reports whether a certificate of the cluster's authority is revoked.
 func (r Revocations) IsRevoked(certificate *x509.Certificate) bool {

@@ -65,6 +65,8 @@ type View struct {
 	Caches []string `json:"caches,omitempty"`
 	// Revocations has the certificates that the member must refuse from now on.
 	Revocations Revocations `json:"revocations,omitempty"`
+	// KeyEpoch is the Number of the newest KeyEpoch. A change changes Tag.
+	KeyEpoch uint64 `json:"key_epoch,omitzero"`
 
 	Run      RunID    `json:"run,omitzero"` // zero while RunState is RunNone
 	RunState RunState `json:"run_state"`

@@ -17,6 +17,8 @@ type Status struct {
 	RunRefusals RefusalCounts      `json:"run_refusals"`
 	Replicas    []ReplicaStatus    `json:"replicas"`
 	Aggregators []AggregatorStatus `json:"aggregators"`
+	// IsKeyRotationDue is that of SigningKeyState.
+	IsKeyRotationDue bool `json:"is_key_rotation_due,omitzero"`
 }
 
 // RefusalCounts count the refused requests by reason, and the updates that arrived after their round had closed.
@@ -220,6 +222,8 @@ type ReplicaStatus struct {
 	UnreachableFrom []uint64 `json:"unreachable_from,omitempty"`
 	// AwaitsUpgrade is true while the replica serves no request, because another one may run an earlier release.
 	AwaitsUpgrade bool `json:"awaits_upgrade,omitzero"`
+	// IsAwaitingSigningKey is true until a peer has sent the private key of the newest epoch.
+	IsAwaitingSigningKey bool `json:"is_awaiting_signing_key,omitzero"`
 	// DiskError is the current failure of the replica's disk.
 	DiskError         string    `json:"disk_error,omitempty"`
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`

@@ -43,6 +43,7 @@ type Index struct {
 	// LastUnsummedRound is the newest round whose updates are absent. It equals Version if the export has no updates.
 	LastUnsummedRound uint32                              `json:"last_unsummed_round"`
 	Receipts          []protocol.Signed[protocol.Receipt] `json:"receipts,omitempty"`
+	KeyEpochs         protocol.KeyEpochs                  `json:"key_epochs,omitzero"`
 	// Terms are unsigned, so they come only from the directory of the member that verifies.
 	Terms []protocol.RoundTerms `json:"-"`
 }

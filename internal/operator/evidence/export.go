@@ -75,6 +75,7 @@ func ExportEvidence(ctx context.Context, cluster *client.Client, directory strin
 		return index, err
 	}
 	index.LastUnsummedRound = max(index.LastUnsummedRound, index.BaseVersion)
+	index.KeyEpochs = cluster.GetKeyChain().GetEpochs()
 	content, err := json.Marshal(index)
 	if err != nil {
 		return index, fmt.Errorf("encode %s: %w", indexFile, err)

@@ -3,7 +3,6 @@ package evidence
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,6 +20,10 @@ type Summary struct {
 	Version  uint32        `json:"version"`
 	Manifest digest.Digest `json:"manifest"`
 	Weights  digest.Digest `json:"weights"`
+	// KeyEpoch is the newest epoch that the verifier knew. IsForgeable is true if the holder of a replaced key could have made the
+	// evidence, as for any export from before a rotation.
+	KeyEpoch    uint64 `json:"key_epoch,omitzero"`
+	IsForgeable bool   `json:"is_forgeable,omitzero"`
 	// BaseVersion is the checkpoint from which the weights of every later version were recomputed.
 	BaseVersion uint32 `json:"base_version"`
 	// SummedRoundCount is how many of the newest rounds had their delta recomputed from SummedUpdateCount updates.
@@ -40,7 +43,7 @@ type Summary struct {
 type verifier struct {
 	layout
 	Index
-	key            ed25519.PublicKey
+	keys           protocol.KeyChain
 	parameterCount int
 	manifests      []protocol.Manifest
 	digests        []digest.Digest
@@ -48,16 +51,18 @@ type verifier struct {
 	mergedRounds map[digest.Digest]uint32
 	// hasQuorums is true once a manifest has stated its quorum, because coordinators cannot be downgraded.
 	hasQuorums bool
+	// These follow VerifiedManifest.IsForgeable.
+	hasForgeableExcerpt, isLastManifestForgeable bool
 }
 
-// VerifyEvidence checks the evidence in directory against clusterKey, which must come from a trusted source, and reports the
-// first inconsistency. It uses no network and changes no file.
-func VerifyEvidence(ctx context.Context, directory string, index Index, clusterKey ed25519.PublicKey) (Summary, error) {
+// VerifyEvidence checks the evidence in directory against keys, which must come from a trusted source, and reports the
+// first inconsistency. keys must have index.KeyEpochs. It uses no network and changes no file.
+func VerifyEvidence(ctx context.Context, directory string, index Index, keys protocol.KeyChain) (Summary, error) {
 	if index.BaseVersion > index.LastUnsummedRound || index.LastUnsummedRound > index.Version {
 		return Summary{}, fmt.Errorf("%s has base_version %d, last_unsummed_round %d and version %d, expected them in ascending order",
 			indexFile, index.BaseVersion, index.LastUnsummedRound, index.Version)
 	}
-	v := &verifier{layout: layout(directory), Index: index, key: clusterKey, mergedRounds: map[digest.Digest]uint32{}}
+	v := &verifier{layout: layout(directory), Index: index, keys: keys, mergedRounds: map[digest.Digest]uint32{}}
 	for version := uint32(0); len(v.manifests) <= int(index.Version); version++ {
 		if err := v.appendManifest(version); err != nil {
 			return Summary{}, fmt.Errorf("manifest of version %d: %w", version, err)
@@ -69,6 +74,7 @@ func VerifyEvidence(ctx context.Context, directory string, index Index, clusterK
 	summary := Summary{
 		Run: v.Run, Version: v.Version, Manifest: v.digests[v.Version], Weights: v.manifests[v.Version].Weights,
 		BaseVersion: v.BaseVersion, SummedRoundCount: v.Version - v.LastUnsummedRound,
+		KeyEpoch: keys.GetNewestEpoch().Number, IsForgeable: v.hasForgeableExcerpt || v.isLastManifestForgeable,
 	}
 	if err := v.verifyReceipts(&summary); err != nil {
 		return Summary{}, err
@@ -96,8 +102,11 @@ func (v *verifier) appendManifest(version uint32) error {
 	if err != nil {
 		return err
 	}
-	manifest, name, err := protocol.ParseMemberManifest(v.key, content)
+	verified, err := protocol.ParseManifest(v.keys, content)
+	manifest := verified.Manifest
 	switch {
+	case errors.Is(err, protocol.ErrRetiredKey):
+		return fmt.Errorf("%w; the evidence is forged, or a restore has lost that version, in which case pass --as-of with the time of the export", err)
 	case err != nil:
 		return fmt.Errorf("%w; the file was changed, or the cluster key is another cluster's", err)
 	case !isCanonical[protocol.Signed[protocol.Manifest]](content) && !isCanonical[protocol.ExcerptResponse](content):
@@ -129,7 +138,8 @@ func (v *verifier) appendManifest(version uint32) error {
 		}
 		v.mergedRounds[update.Update] = version
 	}
-	v.manifests, v.digests = append(v.manifests, manifest), append(v.digests, name)
+	v.manifests, v.digests = append(v.manifests, manifest), append(v.digests, verified.Digest)
+	v.hasForgeableExcerpt, v.isLastManifestForgeable = v.hasForgeableExcerpt || (verified.IsForgeable && manifest.IsExcerpt()), verified.IsForgeable
 	return nil
 }
 
@@ -163,7 +173,10 @@ func (v *verifier) readSpecification() error {
 func (v *verifier) verifyReceipts(summary *Summary) error {
 	seen := map[protocol.Receipt]bool{}
 	for index, signed := range v.Receipts {
-		receipt, err := signed.VerifyMessage(v.key)
+		receipt, signer, err := signed.FindSigner(v.keys)
+		if err == nil && receipt.Run == v.Run && receipt.Round <= v.Version { // A round's receipts precede its manifest.
+			err = v.keys.CheckSigner(signer, receipt.Run, max(receipt.Round, 1)-1)
+		}
 		if err != nil {
 			return fmt.Errorf("receipt number %d: %w", index+1, err)
 		}

@@ -132,7 +132,7 @@ func publishHistory(t *testing.T, tamper func(p *publisher, round *draft)) *publ
 }
 
 func (p *publisher) verifyEvidence() (Summary, error) {
-	return VerifyEvidence(p.t.Context(), string(p.layout), p.index, clusterKey.Public().(ed25519.PublicKey))
+	return VerifyEvidence(p.t.Context(), string(p.layout), p.index, protocol.KeyChain{ClusterKey: clusterKey.Public().(ed25519.PublicKey)})
 }
 
 func TestCorrectHistoryVerifies(t *testing.T) {

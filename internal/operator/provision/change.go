@@ -113,7 +113,7 @@ func ReplaceCoordinator(directory string, oldID uint64, server config.Server, me
 	if err := cluster.ValidateFields(); err != nil {
 		return Node{}, err
 	}
-	if _, err := loadAuthority(directory, cluster); err != nil {
+	if _, err := LoadAuthority(directory, cluster); err != nil {
 		return Node{}, err
 	}
 	if err := commit(server.ID); err != nil {

@@ -2,7 +2,9 @@ package provision
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,7 +37,7 @@ func ReissueCertificate(directory string, cluster config.Cluster, name string) (
 
 // IssueOverrideCertificate returns a certificate for identity.OverrideName that exists only in memory.
 func IssueOverrideCertificate(directory string, cluster config.Cluster) (tls.Certificate, error) {
-	authority, err := loadAuthority(directory, cluster)
+	authority, err := LoadAuthority(directory, cluster)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
@@ -48,11 +50,25 @@ func IssueOverrideCertificate(directory string, cluster config.Cluster) (tls.Cer
 
 // SignRevocations signs the committed revocations of coordinators with the authority's key.
 func SignRevocations(directory string, cluster config.Cluster, revocations protocol.Revocations) (identity.SignedRevocations, error) {
-	authority, err := loadAuthority(directory, cluster)
+	authority, err := LoadAuthority(directory, cluster)
 	if err != nil {
 		return nil, err
 	}
 	return authority.SignRevocations(revocations)
+}
+
+// StoreKeyChain gives the operator and the monitor the epochs of chain and of each other.
+func StoreKeyChain(directory string, chain protocol.KeyChain) error {
+	paths := []string{filepath.Join(directory, OperatorDirectory), filepath.Join(directory, MonitorDirectory)}
+	for _, path := range paths {
+		chain, _ = identity.LoadKeyEpochs(path, chain) // A missing or damaged file is replaced.
+	}
+	for _, path := range paths {
+		if err := identity.StoreKeyChain(path, chain); err != nil && !errors.Is(err, fs.ErrNotExist) { // monitor/ may have been moved.
+			return err
+		}
+	}
+	return nil
 }
 
 func listSubjects(cluster config.Cluster) (subjects []identity.Subject) {
@@ -66,7 +82,7 @@ func listSubjects(cluster config.Cluster) (subjects []identity.Subject) {
 }
 
 func issueCertificates(directory string, cluster config.Cluster, subjects ...identity.Subject) (validityStart time.Time, err error) {
-	authority, err := loadAuthority(directory, cluster)
+	authority, err := LoadAuthority(directory, cluster)
 	if err != nil {
 		return validityStart, err
 	}
@@ -79,11 +95,11 @@ func issueCertificates(directory string, cluster config.Cluster, subjects ...ide
 			return validityStart, err
 		}
 	}
-	return validityStart, nil
+	return validityStart, StoreKeyChain(directory, authority.GetKeyChain())
 }
 
-// loadAuthority refuses an authority other than that of the cluster file or, if the file names none, of the credentials in directory.
-func loadAuthority(directory string, cluster config.Cluster) (*identity.Authority, error) {
+// LoadAuthority refuses an authority other than that of the cluster file or, if the file names none, of the credentials in directory.
+func LoadAuthority(directory string, cluster config.Cluster) (*identity.Authority, error) {
 	authorityPath := filepath.Join(directory, authorityDirectory)
 	authority, err := identity.LoadAuthority(authorityPath)
 	if err != nil {

@@ -138,7 +138,7 @@ func writeMonitorClusterFile(directory string, cluster config.Cluster) error {
 // Earlier certificates stay valid until they expire or are revoked, and data directories are not touched.
 // cluster must still be the content of the cluster file.
 func WriteNodes(directory string, cluster config.Cluster) error {
-	authority, err := loadAuthority(directory, cluster)
+	authority, err := LoadAuthority(directory, cluster)
 	if err != nil {
 		return err
 	}

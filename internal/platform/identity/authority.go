@@ -16,12 +16,13 @@ import (
 	"time"
 
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
 )
 
 const authorityLifetimeYears = 30
 
-// Authority holds the cluster's root secrets: the certificate authority and the key that signs manifests.
+// Authority holds the cluster's root secrets: the certificate authority and the first signing key.
 type Authority struct {
 	certificate *x509.Certificate
 	key         *ecdsa.PrivateKey
@@ -103,6 +104,16 @@ func (a *Authority) GetDigest() digest.Digest {
 	return digest.ComputeSHA256(a.certificate.Raw)
 }
 
+// GetKeyChain returns the chain without any epoch.
+func (a *Authority) GetKeyChain() protocol.KeyChain {
+	return protocol.KeyChain{ClusterKey: a.signingKey.Public().(ed25519.PublicKey), Authority: a.GetDigest()}
+}
+
+// SignKeyEpoch makes epoch acceptable to every member.
+func (a *Authority) SignKeyEpoch(epoch protocol.KeyEpoch) (protocol.SignedKeyEpoch, error) {
+	return protocol.SignKeyEpoch(a.key, epoch)
+}
+
 // IsForeignDirectory reports whether directory has the AuthorityFile of another authority. It is false for a missing or
 // damaged file, which a renewal must be able to replace.
 func (a *Authority) IsForeignDirectory(directory string) bool {
@@ -122,23 +133,21 @@ func (a *Authority) IssueIdentity(subject Subject) ([]byte, error) {
 }
 
 // IssueCredentials writes a new key and certificate for subject to directory, replacing earlier ones.
-// Only a coordinator receives the cluster's signing key.
+// Only a coordinator receives the first signing key.
 func (a *Authority) IssueCredentials(directory string, subject Subject) error {
 	identityPEM, identityErr := a.IssueIdentity(subject)
 	signingKeyPEM, signingKeyErr := EncodePrivateKey(a.signingKey)
-	clusterKey, clusterKeyErr := x509.MarshalPKIXPublicKey(a.signingKey.Public())
-	if err := errors.Join(identityErr, signingKeyErr, clusterKeyErr); err != nil {
+	if err := errors.Join(identityErr, signingKeyErr); err != nil {
 		return fmt.Errorf("issue certificate of %s: %w", subject.Name, err)
 	}
-	files := map[string][]byte{
-		AuthorityFile:  encodePEM(certificateBlock, a.certificate.Raw),
-		ClusterKeyFile: encodePEM(publicKeyBlock, clusterKey),
-		IdentityFile:   identityPEM,
-	}
+	files := map[string][]byte{AuthorityFile: encodePEM(certificateBlock, a.certificate.Raw), IdentityFile: identityPEM}
 	if subject.Role == RoleCoordinator {
 		files[signingKeyFile] = signingKeyPEM
 	}
-	return writeFiles(directory, files)
+	if err := writeFiles(directory, files); err != nil {
+		return err
+	}
+	return StoreKeyChain(directory, a.GetKeyChain())
 }
 
 func newTemplate(subject Subject) *x509.Certificate {

@@ -29,8 +29,9 @@ type Credentials struct {
 	Name string
 	// AuthorityDigest is the digest of the authority certificate's DER form, which invitations pin.
 	AuthorityDigest digest.Digest
-	ClusterKey      ed25519.PublicKey
-	// SigningKey is present only for RoleCoordinator.
+	// Keys has the epochs of the ClusterKeyFile, which may lack the newest ones.
+	Keys protocol.KeyChain
+	// SigningKey belongs to Keys.ClusterKey. It is present only for RoleCoordinator.
 	SigningKey ed25519.PrivateKey
 
 	identityPath string
@@ -65,9 +66,10 @@ func LoadCredentials(directory string) (*Credentials, error) {
 		roots:           x509.NewCertPool(),
 	}
 	credentials.roots.AddCert(authority)
-	if credentials.ClusterKey, err = ReadClusterKey(filepath.Join(directory, ClusterKeyFile)); err != nil {
+	if credentials.Keys, err = ReadKeyChain(filepath.Join(directory, ClusterKeyFile)); err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
+	credentials.Keys.Authority = credentials.AuthorityDigest
 	if err := credentials.reloadCertificate(); err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
@@ -85,6 +87,11 @@ func LoadCredentials(directory string) (*Credentials, error) {
 		}
 	}
 	return credentials, nil
+}
+
+// GetAuthorityCertificate returns the DER form of the authority's certificate.
+func (c *Credentials) GetAuthorityCertificate() []byte {
+	return c.authority.Raw
 }
 
 // GetServerTLS returns a configuration that requires a client certificate. Handlers authorize with IdentifyPeer.

@@ -20,7 +20,7 @@ const (
 	AuthorityFile = "authority.pem"
 	// IdentityFile holds the certificate chain and its private key, so that one rename replaces both.
 	IdentityFile = "identity.pem"
-	// ClusterKeyFile holds the public key that verifies descriptors, receipts and manifests.
+	// ClusterKeyFile holds the first public signing key, and the epochs of the later ones.
 	ClusterKeyFile = "cluster-key.pem"
 
 	signingKeyFile   = "signing-key.pem"
@@ -76,12 +76,16 @@ func getRole(certificate *x509.Certificate) Role {
 }
 
 // readPEM parses the first PEM block of a file and checks that the result has type T.
-func readPEM[T, Parsed any](path string, parse func([]byte) (Parsed, error)) (T, error) {
-	var result T
+func readPEM[T, Parsed any](path string, parse func([]byte) (Parsed, error)) (result T, _ error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return result, err
 	}
+	return parsePEM[T](path, content, parse)
+}
+
+func parsePEM[T, Parsed any](path string, content []byte, parse func([]byte) (Parsed, error)) (T, error) {
+	var result T
 	block, _ := pem.Decode(content)
 	if block == nil {
 		return result, fmt.Errorf("%s contains no PEM block", path)
@@ -95,11 +99,6 @@ func readPEM[T, Parsed any](path string, parse func([]byte) (Parsed, error)) (T,
 		return result, fmt.Errorf("%s contains a %T, expected a %T", path, parsed, result)
 	}
 	return result, nil
-}
-
-// ReadClusterKey reads a ClusterKeyFile.
-func ReadClusterKey(path string) (ed25519.PublicKey, error) {
-	return readPEM[ed25519.PublicKey](path, x509.ParsePKIXPublicKey)
 }
 
 // ReadPrivateKey reads an Ed25519 private key in PKCS #8 PEM form.

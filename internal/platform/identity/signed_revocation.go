@@ -13,7 +13,6 @@ import (
 	"maps"
 	"net/http"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -56,7 +55,7 @@ func computeRevocationDigest(name string, cutoff time.Time) []byte {
 func (a *Authority) SignRevocations(revocations protocol.Revocations) (SignedRevocations, error) {
 	signed := SignedRevocations{}
 	for name, cutoff := range revocations {
-		if !strings.HasPrefix(name, string(RoleCoordinator)+"-") {
+		if !protocol.IsCoordinatorName(name) {
 			continue
 		}
 		signature, err := ecdsa.SignASN1(rand.Reader, a.key, computeRevocationDigest(name, cutoff))

@@ -132,6 +132,7 @@ var catalog = []kind{
 	{name: "kill_during_recovery", roles: clusterRoles, mayBlockRounds: true, inject: injectKillDuringRecovery},
 	{name: "power_loss_during_recovery", roles: clusterRoles, mayBlockRounds: true, needsLoopDisk: true, inject: injectPowerLossDuringRecovery},
 	{name: "flapping_links", roles: clusterRoles, inject: injectFlappingLinks},
+	{name: "rotate_signing_key", roles: replicaRoles, inject: injectKeyRotation},
 }
 
 func wrapInfallibleUndo(heal func()) (func() error, error) {

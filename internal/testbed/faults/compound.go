@@ -96,3 +96,17 @@ func injectFlappingLinks(_ context.Context, i injection) (func() error, error) {
 	}
 	return func() error { return nil }, nil
 }
+
+// injectKeyRotation replaces the signing key while the target is down, so it must get the new key from its peers.
+// In half of the cases the target also loses its disk.
+func injectKeyRotation(ctx context.Context, i injection) (restart func() error, err error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryTimeout)
+	defer cancel()
+	if i.random.IntN(2) == 0 {
+		restart = KillTargets(i.target)
+	} else if restart, err = EraseDisk(i.target); err != nil {
+		return nil, err
+	}
+	_, err = i.Cluster.Operator.RotateSigningKey(ctx)
+	return restart, err
+}

@@ -155,7 +155,7 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 		m.fixedTrainingTime = protocol.ConvertSeconds(w.config.TrainingSeconds / math.Pow(computeSpread, random.Float64()))
 	}
 	m.client = client.NewClient(client.Config{
-		HTTP: httpClient, CacheHTTP: cacheHTTP, Coordinators: invitation.Coordinators, ClusterKey: invitation.ClusterKey,
+		HTTP: httpClient, CacheHTTP: cacheHTTP, Coordinators: invitation.Coordinators, Keys: invitation.GetKeyChain(),
 		OnFailure: func(string, error) { w.recorder.addCount(countRetries) },
 	})
 	enrolment, err := m.client.EnrolMember(ctx, invitation.Token)

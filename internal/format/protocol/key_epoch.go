@@ -1,0 +1,112 @@
+package protocol
+
+import (
+	"bytes"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+
+	"sparsemerge/internal/format/digest"
+)
+
+// Routes of the signing key. No route returns a private key.
+const (
+	RouteKeyEpochs         Route = "GET /v1/key-epochs"             // KeyEpochs; for members and the operator
+	RouteSigningKeyState   Route = "GET /v1/operator/signing-key"   // SigningKeyState
+	RouteStoreSigningKey   Route = "POST /v1/operator/signing-keys" // SigningKeySeed; acts on the addressed replica; also for coordinators
+	RouteRequestSigningKey Route = "POST /v1/signing-key-requests"  // for a coordinator, to whose address the replica sends the key
+	RouteAddKeyEpoch       Route = "POST /v1/operator/key-epochs"   // KeyEpochRequest
+)
+
+const (
+	// EventSigningKeyRotated is the audit event of a KeyEpoch.
+	EventSigningKeyRotated = "signing_key_rotated"
+
+	keyEpochContext = "sparsemerge key epoch\n"
+)
+
+// KeyEpoch replaces the key that signs descriptors, receipts and manifests.
+type KeyEpoch struct {
+	// Number is the Unix time of the rotation in milliseconds, or just above the previous Number if that is later. So the
+	// epoch of a restore supersedes those that the backup lacks.
+	Number uint64            `json:"number"`
+	Key    ed25519.PublicKey `json:"key"`
+	// PreviousKey is absent if it is the invitation's ClusterKey.
+	PreviousKey ed25519.PublicKey `json:"previous_key,omitempty"`
+	// LastManifests has the last manifest of each run of which PreviousKey has signed one.
+	LastManifests []ManifestReference `json:"last_manifests,omitempty"`
+}
+
+// ManifestReference identifies the signed manifest of a version.
+type ManifestReference struct {
+	Run     RunID         `json:"run"`
+	Version uint32        `json:"version"`
+	Digest  digest.Digest `json:"digest"`
+}
+
+// SignedKeyEpoch is a KeyEpoch with the authority's ECDSA signature over the signing context and the compact body.
+type SignedKeyEpoch struct {
+	Body      json.RawMessage `json:"body"`
+	Signature []byte          `json:"signature"`
+}
+
+// SignKeyEpoch encodes epoch and signs it with the authority's key.
+func SignKeyEpoch(authorityKey *ecdsa.PrivateKey, epoch KeyEpoch) (SignedKeyEpoch, error) {
+	body, err := json.Marshal(epoch)
+	if err != nil {
+		return SignedKeyEpoch{}, fmt.Errorf("encode key epoch: %w", err)
+	}
+	hash := sha256.Sum256(append([]byte(keyEpochContext), body...))
+	signature, err := ecdsa.SignASN1(rand.Reader, authorityKey, hash[:])
+	return SignedKeyEpoch{Body: body, Signature: signature}, err
+}
+
+func (s SignedKeyEpoch) verifyEpoch(authorityKey *ecdsa.PublicKey) (epoch KeyEpoch, _ error) {
+	signedBytes := bytes.NewBufferString(keyEpochContext)
+	if err := json.Compact(signedBytes, s.Body); err != nil {
+		return epoch, fmt.Errorf("decode key epoch: %w", err)
+	}
+	if hash := sha256.Sum256(signedBytes.Bytes()); !ecdsa.VerifyASN1(authorityKey, hash[:], s.Signature) {
+		return epoch, fmt.Errorf("key epoch: %w", ErrBadSignature)
+	}
+	if err := json.Unmarshal(s.Body, &epoch); err != nil {
+		return epoch, fmt.Errorf("decode key epoch: %w", err)
+	}
+	return epoch, nil
+}
+
+// KeyEpochs is the unverified form of a KeyChain's epochs, in which they are sent and stored.
+type KeyEpochs struct {
+	// Authority is the DER form of the authority's certificate.
+	Authority []byte           `json:"authority"`
+	Epochs    []SignedKeyEpoch `json:"epochs"`
+}
+
+// SigningKeyState is what the operator needs to replace the signing key.
+type SigningKeyState struct {
+	// Epoch is the Number of the newest epoch, and Key its key. Both are absent before the first rotation.
+	Epoch uint64            `json:"epoch,omitzero"`
+	Key   ed25519.PublicKey `json:"key,omitempty"`
+	// LastManifests are those of the next epoch, until another version is published.
+	LastManifests []ManifestReference `json:"last_manifests,omitempty"`
+	// IsRotationDue holds from a restore or the revocation of a coordinator until the next epoch.
+	IsRotationDue bool        `json:"is_rotation_due,omitzero"`
+	Revocations   Revocations `json:"revocations,omitempty"`
+	Coordinators  []string    `json:"coordinators"`
+}
+
+// SigningKeySeed is a private signing key.
+type SigningKeySeed struct {
+	Seed []byte `json:"seed"`
+}
+
+// KeyEpochRequest starts an epoch whose key a majority of the coordinators has stored. It is refused with CodeConflict if the
+// SigningKeyState has changed. A repeat succeeds.
+type KeyEpochRequest struct {
+	Epoch SignedKeyEpoch `json:"epoch"`
+	// Revocations were in force when the key was sent. The subject of a later one may have received it.
+	Revocations Revocations `json:"revocations,omitempty"`
+}
