@@ -52,7 +52,8 @@ func newRestoreCommand() *cobra.Command {
 		Long: "Load a backup into a running cluster that has the original keys and empty data directories.\n\n" +
 			"Members may already hold versions newer than the backup, so a restored run never continues: export its last\n" +
 			"version and create a new run from it. A backup cannot show that a member's key is still valid, so every\n" +
-			"member needs a new invitation. Changes to members and settings since the backup are lost.",
+			"member needs a new invitation. Changes to members and settings since the backup are lost.\n" +
+			"The command also replaces the signing key, so it needs the authority/ directory.",
 		Args: cobra.ExactArgs(1),
 	}
 	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, arguments []string) error {

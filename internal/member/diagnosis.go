@@ -26,7 +26,8 @@ func suggestFix(err error) string {
 	case protocol.CodeRevoked:
 		return "the operator has revoked this member, and only a new invitation restores its access"
 	case protocol.CodeUnauthenticated:
-		return "repeat an interrupted `sparsemerge member rotate-key`, or ask the operator for a new invitation and run `sparsemerge member join`"
+		return "repeat an interrupted `sparsemerge member rotate-key`; otherwise, as after a restore of the cluster, " +
+			"ask the operator for a new invitation and run `sparsemerge member join`"
 	case protocol.CodeUnavailable:
 		return "the cluster has no quorum at the moment; tell the operator if this lasts"
 	default:

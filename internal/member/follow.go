@@ -40,9 +40,6 @@ func (a *agent) watchView(ctx context.Context) {
 			return
 		}
 		tag = ""
-		if protocol.GetCode(err) == protocol.CodeUnauthenticated && a.recoverKey(ctx) {
-			continue
-		}
 		a.reportError(err)
 		wait.SleepForDuration(ctx, viewRetryInterval)
 	}

@@ -158,11 +158,6 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	if protocol.GetCode(probeKey(ctx, joined, oldKey)) == protocol.CodeUnauthenticated {
-		if _, err := repeatKeyRotation(ctx, directory, joined, oldKey); err != nil {
-			return Identity{}, explainError(err)
-		}
-	}
 	submitOutbox(ctx, cluster, directory, oldKey)
 	newKey, err := loadPendingKey(ctx, directory, joined)
 	if err != nil {
@@ -175,9 +170,6 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 	if err != nil {
 		discardRefusedKey(ctx, directory, joined, err, hasUnansweredAttempt.Load())
 		return Identity{}, explainError(err)
-	}
-	if err := retainKey(directory, oldKey); err != nil {
-		return Identity{}, err
 	}
 	return joined.getIdentity(newKey), promotePendingKey(directory)
 }

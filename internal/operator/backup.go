@@ -20,6 +20,7 @@ import (
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator/provision"
 	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/wait"
@@ -182,6 +183,7 @@ func downloadBlobs(ctx context.Context, source *client.Client, directory string,
 }
 
 // RestoreBackup verifies the backup in directory and loads it into an empty cluster. Every member then needs a new invitation.
+// It ends with a rotation of the signing key, because a backup cannot show that its key is still the newest.
 func (o *Operator) RestoreBackup(ctx context.Context, directory string) (BackupSummary, error) {
 	index, err := durable.ReadIndexFile[backupIndex](filepath.Join(directory, backupIndexFile), "sparsemerge cluster backup", backupFormatVersion)
 	if err != nil {
@@ -190,6 +192,9 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (BackupS
 	if index.ClusterKey != nil && (!index.ClusterKey.Equal(o.Credentials.Keys.ClusterKey) || index.Authority != o.Credentials.AuthorityDigest) {
 		return BackupSummary{}, protocol.NewRefusal(protocol.CodeConflict, "the backup is from a cluster with another signing key or authority, "+
 			"so its members could not connect; use the directory of the cluster with authority %s", index.Authority)
+	}
+	if _, err := provision.LoadAuthority(o.Directory, o.Cluster); err != nil {
+		return BackupSummary{}, fmt.Errorf("nothing was restored, because a restore replaces the signing key: %w", err)
 	}
 	var blobs []client.StagedBlob
 	for _, name := range append([]digest.Digest{index.State}, index.Blobs...) {
@@ -207,7 +212,13 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (BackupS
 	if err := o.commitStoredRevocations(ctx); err != nil {
 		return BackupSummary{}, fmt.Errorf("nothing was restored, because the revocations of the cluster directory are not committed: %w", err)
 	}
-	return index.BackupSummary, o.Client.RestoreBackup(ctx, protocol.Backup{State: state, Blobs: index.Blobs, LostBlobs: index.LostBlobs}, blobs[1:]...)
+	if err := o.Client.RestoreBackup(ctx, protocol.Backup{State: state, Blobs: index.Blobs, LostBlobs: index.LostBlobs}, blobs[1:]...); err != nil {
+		return BackupSummary{}, err
+	}
+	if _, err := o.RotateSigningKey(ctx); err != nil {
+		return BackupSummary{}, fmt.Errorf("the backup is restored, but the signing key is not replaced; run `sparsemerge cluster rotate-key`: %w", err)
+	}
+	return index.BackupSummary, nil
 }
 
 // blobFile is the path of a file that is open only during each read, because a backup can have more blobs than a

@@ -28,11 +28,6 @@ func (o *Operator) ChangeMember(ctx context.Context, change protocol.MemberChang
 	return findMember(status.Members, change.Name)
 }
 
-// SendMemberChange applies change.
-func (o *Operator) SendMemberChange(ctx context.Context, change protocol.MemberChange) error {
-	return o.Client.ChangeMember(ctx, change)
-}
-
 func findMember(members []protocol.MemberStatus, name string) (protocol.MemberStatus, error) {
 	index := slices.IndexFunc(members, func(member protocol.MemberStatus) bool { return member.Name == name })
 	if index < 0 {

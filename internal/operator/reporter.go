@@ -56,6 +56,7 @@ func (r *Reporter) GetReport(ctx context.Context) (*health.Report, error) {
 		}
 	}
 	observation := health.Observation{Status: status, HasQuorum: err == nil, Time: identity.GetWallTime(), OperatorCertificateExpiry: r.operator.Credentials.GetExpiry()}
+	observation.ClientRole = string(r.operator.Credentials.Role)
 	if observation.HasQuorum {
 		observation.PartitionedIDs = r.listPartitionedReplicas(context.WithoutCancel(ctx), status.Replicas)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/operator/provision"
+	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/identity"
 )
 
@@ -88,5 +89,6 @@ func TestRenewalWithoutOperatorDirectoryRefusesAnotherAuthority(t *testing.T) {
 }
 
 func (s shell) removeAuthorityDigest() {
-	s.writeFile(clusterFilePath, regexp.MustCompile(`(?m)^authority = .*$`).ReplaceAllString(s.readFile(clusterFilePath), ""))
+	content := regexp.MustCompile(`(?m)^authority = .*$`).ReplaceAllString(s.readFile(clusterFilePath), "")
+	require.NoError(s.t, durable.WriteFile(s.getPath(clusterFilePath), []byte(content)))
 }

@@ -62,6 +62,9 @@ func (s shell) writeFile(name, content string) {
 }
 
 func (s shell) newCommand(arguments ...string) *exec.Cmd {
+	if s.binary != "" { // The cluster directory must be that of an earlier release.
+		s.removeAuthorityDigest()
+	}
 	command := exec.CommandContext(s.t.Context(), s.getBinary(), arguments...)
 	command.Dir, command.Env = s.directory, append(os.Environ(), "SPARSEMERGE_CLUSTER=")
 	return command

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -219,4 +220,56 @@ func TestReplacementOfACoordinatorReplacesTheSigningKey(t *testing.T) {
 	require.NoFileExists(t, getSigningKeyPath(replaced, state.Key))
 	c.runCommand("cluster", "wait")
 	require.Equal(t, state.Epoch, c.getSigningKeyState().Epoch)
+}
+
+// The cluster directory is as old as the backup, so only the members know the later epochs.
+func TestRestoredClusterSignsWithAKeyThatSupersedesLostEpochs(t *testing.T) {
+	t.Parallel()
+	for name, earlierRotationCount := range map[string]int{"backup before the first rotation": 0, "backup after a rotation": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, firms := startTraining(t, 0)
+			for range earlierRotationCount {
+				c.rotateSigningKey()
+				c.trainRound(firms...)
+			}
+			c.runCommand("cluster", "backup", "backup")
+			outdatedKeys := c.readFile(auditorKeyPath)
+			c.trainRound(firms...)
+			lost := c.rotateSigningKey()
+			c.trainRound(firms...)
+			c.runCommand("evidence", "lost")
+			exportTime := time.Now().Format(time.RFC3339Nano)
+			for _, trained := range firms {
+				trained.agent.KillProcess()
+			}
+			require.Equal(t, lost, c.getStoredEpoch("first"))
+
+			for _, node := range c.cluster.Coordinators {
+				c.eraseNode(node)
+			}
+			c.writeFile(auditorKeyPath, outdatedKeys)
+			c.writeFile("cluster/operator/cluster-key.pem", outdatedKeys)
+			clustertest.StartNodes(t, c.cluster)
+			require.NoError(t, os.Rename(c.getPath(authorityPath), c.getPath("offline")))
+			c.expectError(1, "nothing was restored", "cluster", "restore", "backup")
+			require.NoError(t, os.Rename(c.getPath("offline"), c.getPath(authorityPath)))
+			c.runCommand("cluster", "restore", "backup")
+			c.runCommand("evidence", "restored")
+
+			for index, name := range []string{"first", "second"} {
+				firms[index] = c.joinFirm(name, strings.TrimSpace(c.runCommand("member", "invite", name, "--reinvite")))
+			}
+			require.Greater(t, c.getStoredEpoch("first").Number, lost.Number)
+			c.createRun("initial")
+			c.trainRound(firms...)
+			c.runCommand("evidence", "continued")
+			for _, directory := range []string{"restored", "continued"} {
+				c.runCommand("verify", directory, "--directory", "first")
+				c.runCommand("verify", directory, "--cluster-key", auditorKeyPath)
+			}
+			c.expectError(5, "pass --as-of", "verify", "lost", "--directory", "first")
+			c.runCommand("verify", "lost", "--directory", "first", "--as-of", exportTime)
+		})
+	}
 }

@@ -3,6 +3,7 @@
 package health
 
 import (
+	"cmp"
 	"crypto/x509"
 	"fmt"
 	"slices"
@@ -55,8 +56,10 @@ type Observation struct {
 	// PartitionedIDs are the replicas that have an Error in Status, but answer the operator.
 	PartitionedIDs []uint64
 	// AggregatorAddresses come from the cluster file. Coordinators know only the aggregators with recent heartbeats.
-	AggregatorAddresses       []string
+	AggregatorAddresses []string
+	// OperatorCertificateExpiry is that of the certificate that has read the status. ClientRole is its role, by default the operator's.
 	OperatorCertificateExpiry time.Time
+	ClientRole                string
 	// Curve is that of the newest run, unless reading it failed with CurveError.
 	Curve      Curve
 	CurveError error
@@ -76,7 +79,11 @@ func NewReport(observation Observation) Report {
 	for _, replica := range report.Replicas {
 		report.checkReplica(replica, commitIndex, slices.Contains(observation.PartitionedIDs, replica.ID))
 	}
-	report.checkCertificate("the operator", observation.OperatorCertificateExpiry)
+	report.checkCertificate("the "+cmp.Or(observation.ClientRole, "operator"), observation.OperatorCertificateExpiry)
+	if report.IsKeyRotationDue {
+		report.addWarning("signing_key_exposed", SeverityWarning,
+			"the signing key is from before a restore or the revocation of a coordinator; run `sparsemerge cluster rotate-key`")
+	}
 	if report.HasQuorum {
 		report.checkAggregators(observation.AggregatorAddresses)
 		report.checkRun()

@@ -139,8 +139,6 @@ const (
 	ActionSuspend   MemberAction = "suspend"
 	ActionReinstate MemberAction = "reinstate"
 	ActionSetWeight MemberAction = "set_weight"
-	// ActionInvalidateKey stands for an invitation in Backup.MemberChanges, and is valid only there.
-	ActionInvalidateKey MemberAction = "invalidate_key"
 )
 
 // MemberChange is the body of RouteChangeMember.

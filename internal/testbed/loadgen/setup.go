@@ -93,7 +93,7 @@ func (w *Workload) ReleaseCluster(ctx context.Context) error {
 			continue
 		}
 		group.Go(func() error {
-			return w.operator.SendMemberChange(ctx, protocol.MemberChange{Name: member.Name, Action: protocol.ActionRevoke, Reason: "benchmark ended"})
+			return w.operator.Client.ChangeMember(ctx, protocol.MemberChange{Name: member.Name, Action: protocol.ActionRevoke, Reason: "benchmark ended"})
 		})
 	}
 	return group.Wait()
