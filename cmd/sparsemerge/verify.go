@@ -94,7 +94,7 @@ func newVerifyCommand() *cobra.Command {
 	directory := command.Flags().String("directory", "", "a member's `directory`: use its pinned cluster key, and check the receipts and steps that it retains")
 	keyPath := command.Flags().String("cluster-key", "", "the cluster's public key `file`, "+identity.ClusterKeyFile)
 	asOf := command.Flags().Time("as-of", time.Time{}, []string{time.RFC3339, time.DateOnly},
-		"ignore the key rotations after this `time`, for evidence that you have kept since then (2026-01-31 or 2026-01-31T12:00:00Z)")
+		"trust the signing key of this `time`, for evidence that you have kept since then (2026-01-31 or 2026-01-31T12:00:00Z)")
 	command.MarkFlagsOneRequired("directory", "cluster-key")
 	command.MarkFlagsMutuallyExclusive("directory", "cluster-key")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -111,7 +111,7 @@ func newVerifyCommand() *cobra.Command {
 				"or --cluster-key is from before the first key rotation", err))
 		}
 		if !asOf.IsZero() {
-			keys = keys.RemoveEpochsAfter(*asOf)
+			keys = keys.TrustKeyAt(*asOf)
 		}
 		summary, err := evidence.VerifyEvidence(command.Context(), arguments[0], index, keys)
 		if err != nil && command.Context().Err() == nil {

@@ -100,7 +100,7 @@ func TestRevocationOfCoordinatorWaitsForMajorityWithoutIt(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)
 	lagging, subject := c.cluster.Coordinators[0], c.cluster.Coordinators[1]
-	revoked, uninformedMonitor := c.copyCredentials(subject.Name), c.copyCredentials("monitor")
+	revoked := c.copyCredentials(subject.Name)
 	c.copyCoordinator(subject)
 	lagging.KillProcess()
 	results := make(chan error, 1)
@@ -122,7 +122,7 @@ func TestRevocationOfCoordinatorWaitsForMajorityWithoutIt(t *testing.T) {
 	require.NoError(t, lagging.StartProcess())
 	c.startProcess("old-copy", "coordinator", "--directory", c.getPath("old-copy"))
 	require.Equal(t, http.StatusUnauthorized, c.getStatusCode(revoked, lagging, protocol.RouteHealth))
-	require.Equal(t, http.StatusServiceUnavailable, c.getStatusCode(uninformedMonitor, subject, protocol.RouteReadiness))
+	require.Equal(t, http.StatusServiceUnavailable, c.getStatusCode(c.copyCredentials("monitor"), subject, protocol.RouteReadiness))
 }
 
 func TestRevokedCoordinatorGrantsAggregatorNoLease(t *testing.T) {

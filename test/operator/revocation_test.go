@@ -29,7 +29,7 @@ func (c *consortium) copyCredentials(name string) *identity.Credentials {
 	entries, err := os.ReadDir(c.getPath("cluster", name))
 	require.NoError(c.t, err)
 	for _, entry := range entries {
-		if !entry.IsDir() {
+		if !entry.IsDir() && (name != "monitor" || entry.Name() != identity.RevocationFile) { // The monitor also probes revoked servers.
 			require.NoError(c.t, os.Link(c.getPath("cluster", name, entry.Name()), directory+"/"+entry.Name()))
 		}
 	}

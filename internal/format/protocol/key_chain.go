@@ -26,6 +26,8 @@ type KeyChain struct {
 	authorityCertificate []byte
 	// epochs is sorted by Number. After a restore, it can have epochs that the cluster lacks.
 	epochs []verifiedEpoch
+	// trustedKey is set only by TrustKeyAt.
+	trustedKey ed25519.PublicKey
 }
 
 type verifiedEpoch struct {
@@ -81,9 +83,14 @@ func (c KeyChain) GetNewestEpoch() KeyEpoch {
 	return c.epochs[len(c.epochs)-1].KeyEpoch
 }
 
-// RemoveEpochsAfter returns the chain as it was at cutoff.
-func (c KeyChain) RemoveEpochsAfter(cutoff time.Time) KeyChain {
-	c.epochs = slices.DeleteFunc(slices.Clone(c.epochs), func(epoch verifiedEpoch) bool { return int64(epoch.Number) > cutoff.UnixMilli() })
+// TrustKeyAt returns a chain that accepts the newest key at exportTime for any version, as a verifier at that time would.
+func (c KeyChain) TrustKeyAt(exportTime time.Time) KeyChain {
+	c.trustedKey = c.ClusterKey
+	for _, epoch := range c.epochs {
+		if int64(epoch.Number) <= exportTime.UnixMilli() {
+			c.trustedKey = epoch.Key
+		}
+	}
 	return c
 }
 
@@ -110,7 +117,7 @@ func (c KeyChain) CheckSigner(signer ed25519.PublicKey, run RunID, version uint3
 			return nil
 		}
 	}
-	if signer.Equal(c.GetNewestEpoch().Key) {
+	if signer.Equal(c.GetNewestEpoch().Key) || signer.Equal(c.trustedKey) {
 		return nil
 	}
 	return fmt.Errorf("key %x has signed for version %d of run %s, but %w", signer, version, run, ErrRetiredKey)

@@ -67,7 +67,8 @@ func TestEachKeyIsAcceptedOnlyUpToItsLastManifests(t *testing.T) {
 	chain := newTestAuthority(t).createChain(epochs[2], epochs[0], epochs[1], epochs[0])
 	require.Equal(t, epochs[2], chain.GetNewestEpoch())
 	require.Len(t, chain.GetEpochs().Epochs, 3)
-	require.Equal(t, epochs[1], chain.RemoveEpochsAfter(time.UnixMilli(29)).GetNewestEpoch())
+	require.NoError(t, chain.TrustKeyAt(time.UnixMilli(29)).CheckSigner(getPublicKey(2), first, 8))
+	require.ErrorIs(t, chain.TrustKeyAt(time.UnixMilli(29)).CheckSigner(getPublicKey(1), first, 8), protocol.ErrRetiredKey)
 	for _, scenario := range []struct {
 		run      protocol.RunID
 		version  uint32
