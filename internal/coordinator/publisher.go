@@ -110,7 +110,7 @@ func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound)
 	command.Manifest = signed.Digest
 	prepareTime := p.addNextRound(&command)
 	start := time.Now()
-	if _, err := p.executeCommand(ctx, &round.Command{Publish: &command, KeyEpoch: &keyEpoch}, append(p.prepared.blobs, signed)...); err != nil {
+	if _, err := p.executeCommand(ctx, &round.Command{Publish: &command, KeyEpoch: keyEpoch}, append(p.prepared.blobs, signed)...); err != nil {
 		return fmt.Errorf("publish version %d: %w", command.Round, err)
 	}
 	p.prepared = nil

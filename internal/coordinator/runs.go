@@ -77,7 +77,7 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 		return nil, err
 	}
 	create.SourceManifest = c.findSourceManifest(ctx, manifest)
-	return c.executeOperatorCommand(call, &round.Command{CreateRun: create, KeyEpoch: &keyEpoch}, append(blobs, signed)...)
+	return c.executeOperatorCommand(call, &round.Command{CreateRun: create, KeyEpoch: keyEpoch}, append(blobs, signed)...)
 }
 
 // findSourceManifest returns the manifest of the newest run's result if initial has its weights, and otherwise zero. An

@@ -187,7 +187,7 @@ func TestEveryCoordinatorGetsTheSigningKeyButNoBackupDoes(t *testing.T) {
 		}
 		content, _ := os.ReadFile(path) // A coordinator may have deleted the file.
 		for _, form := range []string{string(key.Seed()), hex.EncodeToString(key.Seed()), base64.StdEncoding.EncodeToString(key.Seed()), string(encoded)} {
-			require.False(t, strings.Contains(string(content), form), path)
+			require.NotContains(t, string(content), form, path)
 		}
 		return nil
 	}))

@@ -20,8 +20,8 @@ type Command struct {
 	Number uint64 `json:"number,omitzero"`
 	// MemberKey authenticated the member's request that caused the command, which has an effect only while that key is valid.
 	MemberKey ed25519.PublicKey `json:"member_key,omitempty"`
-	// KeyEpoch is the number of the epoch whose key has signed the command's manifest. No later epoch may have started.
-	KeyEpoch *uint64 `json:"key_epoch,omitempty"`
+	// KeyEpoch is the number of the epoch whose key has signed the manifest of Publish or CreateRun. No later epoch may have started.
+	KeyEpoch uint64 `json:"key_epoch,omitzero"`
 
 	Invite         *Invite         `json:"invite,omitempty"`
 	Enrol          *Enrol          `json:"enrol,omitempty"`
@@ -146,7 +146,7 @@ func (s *State) decideCommand(command *Command) decision {
 	if refusal, isRefused := errors.AsType[*protocol.Refusal](err); isRefused {
 		return decision{result: Result{Refusal: refusal}}
 	}
-	if outcome.effect != nil && command.KeyEpoch != nil && *command.KeyEpoch != s.GetKeyEpoch().Number {
+	if outcome.effect != nil && (command.Publish != nil || command.CreateRun != nil) && command.KeyEpoch != s.GetKeyEpoch().Number {
 		return decision{result: Result{Refusal: protocol.NewRefusal(protocol.CodeUnavailable, "the signing key was replaced during the request; retry")}}
 	}
 	if outcome.effect == nil && command.Number != 0 {
