@@ -100,11 +100,11 @@ func (c *consortium) publishAtDeadline() {
 	c.state.ApplyCommand(c.preparePublication(c.run.GetDeadline()))
 }
 
-// limitWeights gives exactly members the least evidence that limits their weight, to a tenth.
+// limitWeights limits the weight of exactly members, to a tenth.
 func (c *consortium) limitWeights(members ...uint32) {
 	command := &round.Screen{Revision: c.run.Screening.Revision, State: screening.State{EvidenceSums: map[uint32]float64{}}}
 	for _, member := range members {
-		command.State.EvidenceSums[member] = 6.001
+		command.State.EvidenceSums[member] = 9
 	}
 	c.state.ApplyCommand(&round.Command{Screen: command})
 }

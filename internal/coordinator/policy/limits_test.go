@@ -80,7 +80,7 @@ func TestAnEmptyRoundOfAMajorityEndsOnlyTheLimitsThatTheMinimumNeeds(t *testing.
 	s.setSenders(1, 2, 3, 4, 7, 8, 9)
 	s.limitWeights(1, 2, 3, 4, 5)
 	for _, member := range []uint32{1, 2, 4} {
-		s.run.Screening.State.EvidenceSums[member] = 7
+		s.run.Screening.State.EvidenceSums[member] = 10
 	}
 	s.openRound()
 	require.False(t, s.runRound())

@@ -46,7 +46,7 @@ func TestALimitedMinorityHasATenthOfTheWeightAndDoesNotCountTowardsTheMinimum(t 
 func TestTheWeightFallsToAHundredthWithTheEvidence(t *testing.T) {
 	c := newConsortium(t, 12)
 	c.state.Members[0].ContractCount = 7
-	c.run.Screening.State.EvidenceSums = map[uint32]float64{1: 12, 2: 9, 3: 6.001, 4: 6}
+	c.run.Screening.State.EvidenceSums = map[uint32]float64{1: 12, 2: 10.5, 3: 9, 4: 6}
 	roster := c.openRound().Roster
 	require.Equal(t, []uint32{1, 3, 10, 100, 100}, []uint32{roster[1], roster[2], roster[3], roster[4], roster[5]})
 }

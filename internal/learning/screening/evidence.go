@@ -11,7 +11,7 @@ const (
 	// A sum above evidenceLimit limits the member's weight. A new limit raises the sum to initialEvidence, so that chance
 	// does not end it. maximumEvidence makes the time of a recovery independent of the length of the attack.
 	evidenceLimit, initialEvidence, maximumEvidence = 6, 9, 12
-	// leastDivisor divides the weight at evidenceLimit. Such updates still have enough entries to show an agreement.
+	// leastDivisor divides the weight up to initialEvidence. Such updates still have enough entries to show an agreement.
 	leastDivisor = 10
 	// An agreement counts above agreementAllowance.
 	agreementAllowance = 0.75
@@ -22,6 +22,8 @@ const (
 	repetitionAllowance, repetitionRange = 0.25, 0.2
 	// restorationRange is the agreement that is full evidence for the end of a weight limit.
 	restorationRange = 5
+	// maximumCredit is the most by which a negative repetition lowers the evidence in one update.
+	maximumCredit = 0.25
 )
 
 // MaximumDivisor divides the weight of a member with the maximum evidence.
@@ -34,14 +36,15 @@ type State struct {
 }
 
 // IsWeightLimited reports whether the updates of member have opposed the others' or repeated themselves. The limit lasts
-// until new updates agree with the others'.
+// until new updates agree with the others' and do not repeat.
 func (s State) IsWeightLimited(member uint32) bool {
 	return s.EvidenceSums[member] > evidenceLimit
 }
 
-// ComputeWeightLimit returns the largest weight of a limited member. It falls geometrically with the evidence.
+// ComputeWeightLimit returns the largest weight of a limited member. Above initialEvidence it falls geometrically.
 func (s State) ComputeWeightLimit(member, medianWeight uint32) uint32 {
-	return max(1, uint32(math.Round(float64(medianWeight)/math.Pow(leastDivisor, s.EvidenceSums[member]/evidenceLimit))))
+	exponent := 1 + max(0, s.EvidenceSums[member]-initialEvidence)/(maximumEvidence-initialEvidence)
+	return max(1, uint32(math.Round(float64(medianWeight)/math.Pow(leastDivisor, exponent))))
 }
 
 // RemoveMember returns the state without the evidence against member.
@@ -68,11 +71,14 @@ func AccumulateEvidence(state State, scores []Score) State {
 	sums := map[uint32]float64{}
 	maps.Copy(sums, state.EvidenceSums)
 	for _, score := range scores {
-		isLimited := state.IsWeightLimited(score.Member)
-		evidence := min(max(computeEvidence(score, isLimited), -1), 1)
-		sum := sums[score.Member] + evidenceLimit*evidence/math.Log2(float64(1+score.SavedCount))
-		if sum > evidenceLimit && !isLimited {
-			sum = max(sum, initialEvidence)
+		sum := sums[score.Member]
+		evidence := computeEvidence(score)
+		if state.IsWeightLimited(score.Member) {
+			evidence = computeLimitedEvidence(score, sum > initialEvidence)
+		}
+		sum += evidenceLimit * min(max(evidence, -1), 1) / math.Log2(float64(1+score.SavedCount))
+		if sum > evidenceLimit && !state.IsWeightLimited(score.Member) {
+			sum = initialEvidence
 		}
 		if sums[score.Member] = min(sum, maximumEvidence); sum <= 0 {
 			delete(sums, score.Member)
@@ -82,10 +88,7 @@ func AccumulateEvidence(state State, scores []Score) State {
 }
 
 // computeEvidence returns the evidence for a weight limit, or against it if negative.
-func computeEvidence(score Score, isLimited bool) float64 {
-	if isLimited { // A limited weight thins an update, which leaves at most a tenth of its repetition.
-		return max((score.Repetition-repetitionAllowance/leastDivisor)/repetitionRange, -score.Agreement/restorationRange)
-	}
+func computeEvidence(score Score) float64 {
 	// A member with far more compute also repeats, because the bounds delay its residual.
 	if score.Agreement > max(agreementAllowance, score.MedianAgreement)+agreementAllowance {
 		return -1
@@ -97,4 +100,16 @@ func computeEvidence(score Score, isLimited bool) float64 {
 	// learned what they have in common.
 	oppositionEvidence := min((opposition-allowance)/oppositionRange, score.MedianAgreement-agreementAllowance)
 	return max(oppositionEvidence, (score.Repetition-repetitionAllowance)/repetitionRange)
+}
+
+// computeLimitedEvidence is computeEvidence for an update that a limited weight has thinned, which leaves at most a tenth of its
+// repetition. Below a tenth of the weight it has too few entries to show an agreement, and only the repetition is informative:
+// the levels overshoot a residual of ordinary size, and later updates take them back. That earns a credit.
+func computeLimitedEvidence(score Score, isBelowTenth bool) float64 {
+	const allowance = repetitionAllowance / leastDivisor
+	opposition := -score.Agreement / restorationRange
+	if isBelowTenth {
+		opposition -= min(max(0, -score.Repetition-allowance)/repetitionRange, maximumCredit)
+	}
+	return max((score.Repetition-allowance)/repetitionRange, opposition)
 }

@@ -61,13 +61,16 @@ func TestConstantScoreTakesEffectOnlyAboveTheAllowances(t *testing.T) {
 
 func TestTheWeightOfALimitedMemberFollowsItsEvidence(t *testing.T) {
 	record := memberRecord{savedCount: 100}.addUpdates(7, opposing)
-	require.EqualValues(t, 32, record.ComputeWeightLimit(0, 1000))
+	require.EqualValues(t, 100, record.ComputeWeightLimit(0, 1000))
 	require.Equal(t, record.State, record.addUpdates(50, screening.Score{MedianAgreement: 4}).State, "unrelated updates are no evidence")
 
 	record = record.addUpdates(4, opposing)
 	require.EqualValues(t, 10, record.ComputeWeightLimit(0, 1000))
 	require.EqualValues(t, 1, record.ComputeWeightLimit(0, 10))
-	require.EqualValues(t, 54, record.addUpdates(5, agreeing).ComputeWeightLimit(0, 1000))
+
+	ordinary := screening.Score{MedianAgreement: 4, Repetition: -0.08}
+	require.EqualValues(t, 100, record.addUpdates(15, ordinary).ComputeWeightLimit(0, 1000), "a residual of ordinary size regains a tenth")
+	require.True(t, record.addUpdates(500, ordinary).IsWeightLimited(0), "only an agreement ends the limit")
 }
 
 func TestRecoveryAfterAnAttackOfAnyLengthTakesAsManyUpdatesAsADetection(t *testing.T) {
