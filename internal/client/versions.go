@@ -13,14 +13,13 @@ import (
 
 // GetSignedManifest returns the verified manifest of version and the signed bytes. A member gets only its excerpt.
 func (c *Client) GetSignedManifest(ctx context.Context, run protocol.RunID, version uint32) (protocol.Manifest, []byte, error) {
-	manifest, _, encoded, err := c.requestManifest(ctx, run, version, 512)
+	manifest, _, encoded, err := c.requestManifest(ctx, run, version)
 	return manifest, encoded, err
 }
 
-func (c *Client) requestManifest(ctx context.Context, run protocol.RunID, version uint32, maximumUpdates int) (manifest protocol.Manifest, name digest.Digest, encoded []byte, err error) {
+func (c *Client) requestManifest(ctx context.Context, run protocol.RunID, version uint32) (manifest protocol.Manifest, name digest.Digest, encoded []byte, err error) {
 	message := newRequest(protocol.RouteManifest, run, version)
 	message.isManifest = true
-	message.path += fmt.Sprintf("?%s=%d", protocol.QueryMaximumUpdates, maximumUpdates)
 	err = c.callRoute(ctx, message, func(content []byte) error {
 		verified, err := protocol.ParseManifest(c.GetKeyChain(), content)
 		if err != nil {
@@ -35,15 +34,6 @@ func (c *Client) requestManifest(ctx context.Context, run protocol.RunID, versio
 	return manifest, name, encoded, err
 }
 
-// GetMemberManifest is GetManifest with a limit on the listed updates.
-func (c *Client) GetMemberManifest(ctx context.Context, run protocol.RunID, version, member uint32, maximumUpdates int) (protocol.Manifest, digest.Digest, error) {
-	manifest, name, _, err := c.requestManifest(ctx, run, version, maximumUpdates)
-	if err == nil {
-		err = manifest.CheckCoverage(member)
-	}
-	return manifest, name, err
-}
-
 func checkManifestVersion(manifest protocol.Manifest, run protocol.RunID, version uint32) error {
 	if manifest.Run != run || manifest.Version != version {
 		return fmt.Errorf("manifest is for run %s version %d, expected run %s version %d", manifest.Run, manifest.Version, run, version)
@@ -53,7 +43,7 @@ func checkManifestVersion(manifest protocol.Manifest, run protocol.RunID, versio
 
 // GetManifest returns the verified manifest of version and its digest. A member gets only its excerpt.
 func (c *Client) GetManifest(ctx context.Context, run protocol.RunID, version uint32) (protocol.Manifest, digest.Digest, error) {
-	manifest, name, _, err := c.requestManifest(ctx, run, version, 512)
+	manifest, name, _, err := c.requestManifest(ctx, run, version)
 	return manifest, name, err
 }
 

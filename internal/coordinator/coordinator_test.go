@@ -191,7 +191,7 @@ func TestInvalidUpdatesAreRefusedAndLoggedAndNeverMerged(t *testing.T) {
 	}
 	require.Equal(t, expectedCodes, actualCodes)
 	f.waitForRound(sender, 2)
-	manifest, _, err := sender.GetManifest(f.getContext(), f.run, 1)
+	manifest, _, err := f.cluster.Operator.Client.GetManifest(f.getContext(), f.run, 1)
 	require.NoError(t, err)
 	expected := make([]float32, parameterCount)
 	for index := range 10 {

@@ -75,30 +75,22 @@ func (c *coordinator) handleSpecification(call *apiCall) (any, error) {
 	return c.serveVersionBlob(call, "specification", func(run *round.Run, _ uint32) digest.Digest { return run.Specification })
 }
 
+// handleManifest gives a member only its excerpt of a manifest that lists updates.
 func (c *coordinator) handleManifest(call *apiCall) (any, error) {
-	if call.peer.Role == identity.RoleMember && call.request.URL.Query().Has(protocol.QueryMaximumUpdates) {
-		if response, err := c.signExcerpt(call); err != nil || response.Excerpt != nil {
-			return response, err
-		}
-	}
-	return c.serveVersionBlob(call, "manifest", func(run *round.Run, version uint32) digest.Digest { return run.Manifests[version] })
-}
-
-// signExcerpt returns no excerpt if the requested manifest is within the member's limit.
-func (c *coordinator) signExcerpt(call *apiCall) (response protocol.ExcerptResponse, err error) {
 	var id protocol.RunID
 	var version uint32
-	var limit int
-	if err := c.readRequestedVersion(call, func(run *round.Run, requested uint32) (err error) {
+	if err := c.readRequestedVersion(call, func(run *round.Run, requested uint32) error {
 		id, version = run.ID, requested
-		limit, err = parseQueryInteger(call.request, protocol.QueryMaximumUpdates, 0, protocol.MaximumMemberCount)
-		return err
+		return nil
 	}); err != nil {
-		return response, err
+		return nil, err
 	}
 	manifest, name, err := c.GetManifest(call.request.Context(), id, version)
-	if err != nil || len(manifest.Updates) <= limit {
-		return response, err
+	if err != nil {
+		return nil, err
+	}
+	if call.peer.Role == identity.RoleOperator || !manifest.HasDelta() {
+		return nil, c.serveBlob(call, name)
 	}
 	signed, err := signMessage(c, protocol.NewManifestExcerpt(manifest, name, call.member))
 	return protocol.ExcerptResponse{Excerpt: &signed}, err

@@ -77,7 +77,7 @@ func TestPendingUpdatesSurviveARestartAndAreSavedTogether(t *testing.T) {
 	group.Wait()
 	f.submitUpdate(f.members[0].Client, first, protocol.OutcomeSaved)
 	f.waitForVersion(1)
-	manifest, _, err := f.members[0].GetManifest(f.getContext(), f.run, 1)
+	manifest, _, err := f.cluster.Operator.Client.GetManifest(f.getContext(), f.run, 1)
 	require.NoError(t, err)
 	require.Len(t, manifest.Updates, 3)
 	require.InEpsilon(t, 3*manifest.GetFactor(), f.downloadVersion(1).Values[0], 1e-6)

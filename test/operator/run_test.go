@@ -120,6 +120,11 @@ func TestEvidenceVerifiesOffline(t *testing.T) {
 	updates, err := os.ReadDir(c.getPath("from-member", "updates"))
 	require.NoError(t, err)
 	require.Empty(t, updates, "a member receives no update payloads")
+	for directory, expectedCount := range map[string]int{"from-member": 1, "for-auditor": 2} {
+		manifest, err := os.ReadFile(c.getPath(directory, "manifests", "5.json"))
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, strings.Count(string(manifest), `"update":`), directory)
+	}
 
 	c.runCommand("cluster", "init", "--cluster", "other")
 	c.expectError(5, "another cluster's", "verify", "for-auditor", "--cluster-key", "other/monitor/cluster-key.pem")

@@ -10,10 +10,6 @@ import (
 	"sparsemerge/internal/format/digest"
 )
 
-// QueryMaximumUpdates is the parameter of RouteManifest with which a member accepts an ExcerptResponse in place of a
-// manifest that lists more updates.
-const QueryMaximumUpdates = "maximum_updates"
-
 // maximumExcerptWeight is the largest integer that every JSON decoder reads exactly.
 const maximumExcerptWeight = 1 << 53
 
