@@ -19,7 +19,7 @@ func newMemberCheckCommand() *cobra.Command {
 		Long: `Find what keeps this member from taking part, and name the fix.
 
 It checks the key, file permissions, each coordinator's reachability and certificate, whether the member is suspended
-or revoked, the stored state and free disk space. It changes nothing, and exits with code 5 if a check fails.`,
+or revoked, its policy, the stored state and free disk space. It changes nothing, and exits with code 5 if a check fails.`,
 		Args: cobra.NoArgs,
 	}
 	directory := addMemberDirectoryFlag(command)

@@ -57,6 +57,9 @@ func printAgentStatus(output io.Writer, status member.Status) {
 	default:
 		fmt.Fprintf(output, "Privacy\tepsilon %.3g of %g is spent (delta %g)\n", privacy.SpentEpsilon, privacy.Epsilon, privacy.Delta)
 	}
+	if refusal := status.PolicyRefusal; refusal != nil {
+		fmt.Fprintf(output, "Policy\t%s\n\tFix: %s\n", refusal.Cause, refusal.Fix)
+	}
 	if status.Withdrawn {
 		fmt.Fprintln(output, "Roster\tthis member has withdrawn from the run")
 	}

@@ -32,6 +32,8 @@ type View struct {
 	protocol.View
 	// Round is the verified content of Descriptor, or nil.
 	Round *protocol.Descriptor
+	// Offer is the verified content of Disclosure, or nil.
+	Offer *protocol.Disclosure
 }
 
 // GetView returns the current view. If tag is the current view's tag, it first waits up to 30 seconds for a change.
@@ -94,7 +96,10 @@ func (c *Client) pollReplica(ctx context.Context, address string, stallTimeout t
 		if err := json.Unmarshal(content, &view.View); err != nil {
 			return err
 		}
-		if err := c.requireKeyEpoch(ctx, address, stallTimeout, view.KeyEpoch); err != nil || view.Descriptor == nil {
+		if err := c.requireKeyEpoch(ctx, address, stallTimeout, view.KeyEpoch); err != nil {
+			return err
+		}
+		if view.Offer, err = c.verifyDisclosure(view.View); err != nil || view.Descriptor == nil {
 			return err
 		}
 		descriptor, err := view.Descriptor.VerifyMessage(c.GetKeyChain().GetNewestEpoch().Key)
@@ -118,6 +123,17 @@ func (c *Client) pollReplica(ctx context.Context, address string, stallTimeout t
 		c.speeds.setSlowestLink(view.SlowestLinkMbit)
 	}
 	return view, err
+}
+
+func (c *Client) verifyDisclosure(view protocol.View) (*protocol.Disclosure, error) {
+	if view.Disclosure == nil {
+		return nil, nil //nolint:nilnil // The message is optional.
+	}
+	offer, err := view.Disclosure.VerifyMessage(c.GetKeyChain().GetNewestEpoch().Key)
+	if err == nil && offer.Run != view.Run {
+		err = fmt.Errorf("disclosure is for run %s, expected %s", offer.Run, view.Run)
+	}
+	return &offer, err
 }
 
 // SubmitUpdate sends a signed update until a replica returns a receipt for it or refuses it conclusively.
@@ -176,6 +192,11 @@ func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, upda
 // WithdrawFromRun removes the member from the roster of every later round of run.
 func (c *Client) WithdrawFromRun(ctx context.Context, run protocol.RunID, withdrawal protocol.Withdrawal) error {
 	return c.postMessage(ctx, newRequest(protocol.RouteWithdraw, run), withdrawal)
+}
+
+// RejoinRun ends a temporary withdrawal.
+func (c *Client) RejoinRun(ctx context.Context, run protocol.RunID) error {
+	return c.postMessage(ctx, newRequest(protocol.RouteRejoin, run), struct{}{})
 }
 
 // ReportEvaluation reports the member's loss for a version. The first report per version counts.

@@ -48,7 +48,7 @@ func TestEvidenceIsCompleteIfItsVersionExpiresWhileOldManifestsAreDownloaded(t *
 		settings.Rounds, settings.CheckpointInterval, settings.VersionRetention = 10_000, 2, 2
 	})
 	member, version := f.members[0], f.trainUntilExpired(0, 1)
-	options := evidence.ExportOptions{Run: f.run, Version: version, RoundCount: 1}
+	options := evidence.ExportOptions{Run: f.run, Version: version, RoundCount: 1, Member: 1}
 	slow := f.connectMember(member.key, func(transport http.RoundTripper) http.RoundTripper {
 		return pathTransport{transport, protocol.RouteManifest.FormatPath(f.run, 1), sync.OnceFunc(func() { version = f.trainUntilExpired(version, version) })}
 	})
@@ -85,7 +85,7 @@ func TestEvidenceOfMoreRoundsThanAreRetainedCompletesWhileTheRunContinues(t *tes
 		return transport
 	})
 	directory := t.TempDir()
-	index, err := evidence.ExportEvidence(f.getContext(), slow.Client, directory, evidence.ExportOptions{Run: f.run, Version: versionCount, RoundCount: 10_000})
+	index, err := evidence.ExportEvidence(f.getContext(), slow.Client, directory, evidence.ExportOptions{Run: f.run, Version: versionCount, RoundCount: 10_000, Member: 1})
 	require.NoError(t, err)
 	require.Greater(t, version, uint32(versionCount))
 	require.LessOrEqual(t, index.BaseVersion, version-10+1, "every version that is still retained is covered")

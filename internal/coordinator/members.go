@@ -158,5 +158,13 @@ func (c *coordinator) handleWithdraw(call *apiCall) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.executeRequest(call, &round.Command{Withdraw: &round.Withdraw{Run: run, Member: call.member, Reason: withdrawal.Reason}})
+	return c.executeRequest(call, &round.Command{Withdraw: &round.Withdraw{Run: run, Member: call.member, Reason: withdrawal.Reason, IsDecline: withdrawal.IsTemporary}})
+}
+
+func (c *coordinator) handleRejoin(call *apiCall) (any, error) {
+	run, err := call.parseRun()
+	if err != nil {
+		return nil, err
+	}
+	return c.executeRequest(call, &round.Command{Withdraw: &round.Withdraw{Run: run, Member: call.member, IsRejoin: true}})
 }

@@ -54,6 +54,7 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteStateLoss, member, c.handleStateLoss)
 	handle(protocol.RouteStateMark, member, c.handleStateMark)
 	handle(protocol.RouteWithdraw, member, c.handleWithdraw)
+	handle(protocol.RouteRejoin, member, c.handleRejoin)
 
 	handle(protocol.RouteView, reader, c.handleView)
 	handle(protocol.RouteKeyEpochs, reader, c.handleKeyEpochs)

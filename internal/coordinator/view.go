@@ -50,12 +50,12 @@ func (c *coordinator) handleView(call *apiCall) (any, error) {
 	timeout := time.After(viewTimeout)
 	for hasTimedOut, hasWaited := false, false; ; hasWaited = true {
 		progress := c.machine.watchProgress()
-		view, descriptor, err := c.readView(call)
+		view, content, err := c.readView(call)
 		if err != nil {
 			return nil, err
 		}
 		if view.Tag != knownTag || hasTimedOut {
-			return c.completeView(view, descriptor)
+			return c.completeView(view, content)
 		}
 		if hasWaited && !c.isConnected.Load() {
 			return nil, errors.New("this replica has lost its quorum")
@@ -70,7 +70,13 @@ func (c *coordinator) handleView(call *apiCall) (any, error) {
 	}
 }
 
-func (c *coordinator) readView(call *apiCall) (view protocol.View, descriptor *protocol.Descriptor, err error) {
+// unsignedContent has the messages that completeView signs into a view. Each may be nil.
+type unsignedContent struct {
+	descriptor *protocol.Descriptor
+	disclosure *protocol.Disclosure
+}
+
+func (c *coordinator) readView(call *apiCall) (view protocol.View, content unsignedContent, err error) {
 	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) {
 		var member *round.Member
 		run := state.GetLastRun()
@@ -83,11 +89,15 @@ func (c *coordinator) readView(call *apiCall) (view protocol.View, descriptor *p
 		if run != nil && run.Round != nil {
 			elapsed = min(elapsed, run.Round.Elapsed+tickInterval)
 		}
-		view, descriptor = state.BuildView(member, elapsed)
+		view, content.descriptor = state.BuildView(member, elapsed)
+		content.disclosure = state.GetDisclosure(member)
 	})
+	if offer := content.disclosure; offer != nil { // Its other fields change only with the run, or change no minimum.
+		view.Tag += fmt.Sprintf(".%d.%t", offer.ComputeMinimumUpdates(offer.RosterCount), offer.HasUnequalWeights)
+	}
 	view.Coordinators = c.listCoordinators()
 	view.Tag += "." + digest.ComputeSHA256(fmt.Append(nil, slices.Sorted(slices.Values(view.Coordinators)))).String()[:8]
-	return view, descriptor, err
+	return view, content, err
 }
 
 // newMembershipTask wakes the view requests when the coordinators change. A member whose only coordinator is replaced
@@ -103,12 +113,19 @@ func (c *coordinator) newMembershipTask() task {
 	}}
 }
 
-func (c *coordinator) completeView(view protocol.View, descriptor *protocol.Descriptor) (protocol.View, error) {
+func (c *coordinator) completeView(view protocol.View, content unsignedContent) (protocol.View, error) {
 	view.Caches = c.listCaches()
-	if descriptor == nil {
+	if content.disclosure != nil {
+		signed, err := signMessage(c, *content.disclosure)
+		if err != nil {
+			return view, err
+		}
+		view.Disclosure = &signed
+	}
+	if content.descriptor == nil {
 		return view, nil
 	}
-	signed, err := signMessage(c, *descriptor)
+	signed, err := signMessage(c, *content.descriptor)
 	view.Descriptor = &signed
 	return view, err
 }

@@ -37,9 +37,10 @@ type AgentOptions struct {
 	OnStep func(name string)
 }
 
-// agent has seven activities: watchView follows the cluster's view, followCluster reacts to it once for uploads and once
-// for downloads, recordMarks reports the state's mark, watchRestrictions records restrictions, enforceLedgerLimit deletes
-// old records, and the socket's handlers issue tasks and accept deltas. None holds transitionMutex during a network call.
+// agent has eight activities: watchView follows the cluster's view, followCluster reacts to it once for uploads and once
+// for downloads, recordMarks reports the state's mark, watchRestrictions records restrictions, watchPolicy applies the
+// policy, enforceLedgerLimit deletes old records, and the socket's handlers issue tasks and accept deltas.
+// None holds transitionMutex during a network call.
 type agent struct {
 	directory, tensorDirectory string
 	config                     Config
@@ -61,6 +62,8 @@ type agent struct {
 	stepSeconds float32
 	// updateTimer announces a change when an update is due.
 	updateTimer *time.Timer
+
+	subject atomic.Pointer[cachedSubject]
 
 	holdProbeMutex sync.Mutex
 	// isTrainerScanning is whether the last request for a task had scanningParameter.
@@ -148,6 +151,7 @@ func RunAgent(ctx context.Context, options AgentOptions) error {
 	group.Go(func() { a.followCluster(agentContext, a.downloadView) })
 	group.Go(func() { a.recordMarks(agentContext) })
 	group.Go(func() { a.watchRestrictions(agentContext) })
+	group.Go(func() { a.watchPolicy(agentContext) })
 	group.Go(func() { a.enforceLedgerLimit(agentContext) })
 	stop(a.serveTrainer(agentContext, options.OnListen))
 	group.Wait()

@@ -85,12 +85,15 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 	findings = append(findings, checkMembership(view, failures[answerIndex]))
 	var specification protocol.Specification
 	if !view.Run.IsZero() {
-		specification, _, err = cluster.SelectReplica(loaded.Coordinators[answerIndex], checkAttemptLimit).GetSpecification(ctx, view.Run)
+		var encoded []byte
+		specification, encoded, err = cluster.SelectReplica(loaded.Coordinators[answerIndex], checkAttemptLimit).GetSpecification(ctx, view.Run)
 		finding := Finding{Check: "run", Severity: SeverityOK, Detail: fmt.Sprintf("%s at version %d, %d parameters", view.RunState, view.Version, specification.ParameterCount)}
 		if err != nil {
 			finding = Finding{Check: "run", Severity: SeverityFailure, Detail: err.Error(), Fix: suggestFix(err)}
 		}
-		findings = append(findings, finding)
+		if findings = append(findings, finding); err == nil {
+			findings = append(findings, checkRunPolicy(directory, loaded, view, encoded))
+		}
 	}
 	return append(findings, checkState(directory, view), checkDisk(directory, specification))
 }

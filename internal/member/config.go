@@ -53,6 +53,8 @@ type Config struct {
 	// transfer. It is 0 because it delays each failover; see journal/pipelined-rounds.md.
 	ExtraStallSeconds uint8                `toml:"extra_stall_seconds,omitempty"`
 	Revocations       protocol.Revocations `toml:"revocations,omitempty" comment:"Revoked certificates. The agent keeps this table up to date."`
+	// Policy is the last table, so that a line that the user appends to the file belongs to it.
+	Policy Policy `toml:"policy,omitempty"`
 
 	// keys has the epochs of identity.ClusterKeyFile, which a member directory gets with the first rotation.
 	keys protocol.KeyChain
@@ -85,6 +87,17 @@ var ErrNotJoined = errors.New("not a member directory; run `sparsemerge member j
 
 // LoadConfig reads the configuration of a member directory.
 func LoadConfig(directory string) (Config, error) {
+	loaded, err := readConfigFile(directory)
+	if err != nil {
+		return loaded, err
+	}
+	if loaded.keys, err = identity.LoadKeyEpochs(directory, loaded.GetKeyChain()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return loaded, fmt.Errorf("%w; restore the file, or delete it and the agent downloads it again", err)
+	}
+	return loaded, nil
+}
+
+func readConfigFile(directory string) (Config, error) {
 	var loaded Config
 	path := filepath.Join(directory, ConfigFileName)
 	switch err := config.ReadTOML(path, &loaded); {
@@ -97,12 +110,8 @@ func LoadConfig(directory string) (Config, error) {
 	case len(loaded.Coordinators) == 0:
 		return loaded, fmt.Errorf("%s: coordinators is empty, expected a list of host:port", path)
 	}
-	if err := checkProxy(loaded.Proxy); err != nil {
+	if err := errors.Join(checkProxy(loaded.Proxy), loaded.Policy.validateFields()); err != nil {
 		return loaded, fmt.Errorf("%s: %w", path, err)
-	}
-	var err error
-	if loaded.keys, err = identity.LoadKeyEpochs(directory, loaded.GetKeyChain()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return loaded, fmt.Errorf("%w; restore the file, or delete it and the agent downloads it again", err)
 	}
 	return loaded, nil
 }

@@ -59,6 +59,9 @@ func (a *agent) checkEvaluation(needsPrivateRun bool) error {
 	if view := a.view.Load(); needsPrivateRun && view != nil && !view.Privacy.IsRequired() {
 		return errHeldOutLossRefused
 	}
+	if err := a.checkPolicy(); err != nil {
+		return protocol.NewRefusal(protocol.CodeConflict, "the loss is not sent: %v", err)
+	}
 	if _, err := checkExclusions(a.directory, a.state.Load()); err != nil {
 		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withheld contracts: %v", err)
 	}

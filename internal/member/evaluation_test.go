@@ -38,6 +38,8 @@ func newOutageFixture(t *testing.T, outage time.Duration) *outageFixture {
 	cluster := client.NewClient(client.Config{HTTP: &http.Client{Transport: f}, Coordinators: []string{"coordinator"}})
 	f.agent = &agent{directory: t.TempDir(), logger: slog.New(slog.DiscardHandler), cluster: cluster}
 	f.state.Store(&state{Run: runState{ID: f.run, Version: &heldVersion{Number: 1}}})
+	f.subject.Store(&cachedSubject{run: f.run})
+	require.NoError(t, Config{FormatVersion: formatVersion, Coordinators: []string{"coordinator"}}.saveConfig(f.directory))
 	return f
 }
 

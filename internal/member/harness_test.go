@@ -74,6 +74,8 @@ type testCluster struct {
 	parameterCount int
 	// coordinateMap is opaque to coordinators and agents.
 	coordinateMap []byte
+	// baseModel is that of the next run.
+	baseModel string
 }
 
 func startCluster(t testing.TB) *testCluster {
@@ -93,7 +95,8 @@ func (c *testCluster) createRun(adjust func(*protocol.RunSettings)) {
 	settings.TrainingSeconds = min(settings.TrainingSeconds, settings.DeadlineSeconds)
 	specification := protocol.Specification{
 		FormatVersion: protocol.SpecificationFormatVersion, ParameterCount: c.parameterCount,
-		Tensors: []protocol.Tensor{{Name: "lora_A.weight", Shape: []int{c.parameterCount}, DType: "F32"}},
+		Tensors:       []protocol.Tensor{{Name: "lora_A.weight", Shape: []int{c.parameterCount}, DType: "F32"}},
+		AdapterConfig: fmt.Appendf(nil, `{"base_model_name_or_path": %q}`, c.baseModel),
 	}
 	var attachments [][]byte
 	if c.coordinateMap != nil {

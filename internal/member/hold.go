@@ -83,9 +83,9 @@ func (a *agent) isHeld() bool {
 	return a.isMonitorStalled() || a.isHoldLocked() || a.isScanPending()
 }
 
-// isSendingBlocked reports whether a hold or a restriction applies to what was trained so far.
+// isSendingBlocked reports whether a hold, a restriction or the policy applies to what was trained so far.
 func (a *agent) isSendingBlocked() bool {
-	return a.isHeld() || isOutboxWithheld(a.directory, a.state.Load())
+	return a.isHeld() || isOutboxWithheld(a.directory, a.state.Load()) || a.checkPolicy() != nil
 }
 
 // convertAbandonedScan requests a discard if another trainer continues instead of the one whose scan is pending.
@@ -105,9 +105,9 @@ func (a *agent) convertAbandonedScan() error {
 
 // restrictionState changes with each new restriction, also while the discard for an earlier one is due.
 type restrictionState struct {
-	addedCount                       uint64
-	discardCount, discardRequestTime int64
-	isLost, requiresPrivacy          bool
+	addedCount                          uint64
+	discardCount, discardRequestTime    int64
+	isLost, isDeclined, requiresPrivacy bool
 }
 
 func (a *agent) readRestrictionState() restrictionState {
@@ -115,6 +115,7 @@ func (a *agent) readRestrictionState() restrictionState {
 	history, err := checkExclusions(a.directory, current)
 	result := restrictionState{
 		addedCount: history.AddedCount, isLost: err != nil, requiresPrivacy: readPrivacyStatus(a.directory, current).isAlwaysRequired(),
+		isDeclined: a.checkPolicy() != nil,
 	}
 	if info, err := os.Stat(filepath.Join(a.directory, discardRequestFileName)); err == nil {
 		result.discardRequestTime = info.ModTime().UnixNano()

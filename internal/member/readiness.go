@@ -154,6 +154,9 @@ func (t *trainerActivity) getReadiness() protocol.Readiness {
 // getReadiness returns what the cluster should wait for.
 func (a *agent) getReadiness() protocol.Readiness {
 	view, run := a.view.Load(), &a.state.Load().Run
+	if refusal, _ := a.findRefusal(view); refusal != nil && view != nil && view.Run == run.ID {
+		return protocol.ReadinessIdle
+	}
 	if outbox := run.getOutbox(); outbox != nil {
 		if outbox.isSignedWith(a.key) && !a.isScanPending() { // A scan can take hours.
 			return protocol.ReadinessReady
@@ -211,5 +214,6 @@ func (a *agent) announceStop(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopAnnouncementTimeout)
 	defer cancel()
+	_ = a.publishDecision(ctx)                                        // A refused trainer stops its agent at once.
 	_, _ = a.cluster.PollView(ctx, "stopped", protocol.ReadinessIdle) // No view has this tag, so the answer is immediate.
 }

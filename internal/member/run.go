@@ -25,6 +25,8 @@ type RunTerms struct {
 type RunDescription struct {
 	Run      protocol.RunID    `json:"run_id"`
 	RunState protocol.RunState `json:"run_state"`
+	// PolicyRefusal is nil if the member accepts the run.
+	PolicyRefusal *PolicyRefusal `json:"policy_refusal"`
 	RunTerms
 }
 
@@ -42,16 +44,22 @@ func (a *agent) getRunTerms(run *runState, view *timedView) RunTerms {
 
 // describeRun returns nil until the agent has the specification of a current run other than previousID, and its status
 // shows any loss.
-func (a *agent) describeRun(previousID string) *RunDescription {
+func (a *agent) describeRun(previousID string) (*RunDescription, error) {
+	a.transitionMutex.Lock()
+	defer a.transitionMutex.Unlock()
 	view, run := a.view.Load(), &a.state.Load().Run
 	if view == nil || view.Run != run.ID || run.ID.String() == previousID || !a.hasSpecification(run) || a.describeLoss(view) != "" {
-		return nil
+		return nil, nil //nolint:nilnil // No run is a regular result.
 	}
-	return &RunDescription{Run: run.ID, RunState: view.RunState, RunTerms: a.getRunTerms(run, view)}
+	refusal, err := a.admitTrainer(view)
+	return &RunDescription{Run: run.ID, RunState: view.RunState, PolicyRefusal: refusal, RunTerms: a.getRunTerms(run, view)}, err
 }
 
 // enterRun replaces the current run's state if the view names another run, or the directory was enrolled as another member.
 func (a *agent) enterRun(ctx context.Context, view *timedView) error {
+	if err := a.restoreFirstRun(ctx, view); err != nil {
+		return err
+	}
 	current := a.state.Load()
 	if current.Run.ID == view.Run && current.Run.Member == view.Member.ID {
 		return a.restoreSpecification(ctx, &current.Run)

@@ -149,8 +149,9 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 		a.trainer.recordRunRequest()
 		a.changes.NotifySubscribers()
 		var run *RunDescription
-		isFound := a.waitUntil(request.Context(), func() bool { run = a.describeRun(previousID); return run != nil })
-		return run, isFound, nil
+		var err error
+		isFound := a.waitUntil(request.Context(), func() bool { run, err = a.describeRun(previousID); return run != nil })
+		return run, isFound, err
 	})
 	handlePoll(routeTask, func(request *http.Request, previousID string) (any, bool, error) {
 		if err := protocol.CheckLevel(request.Header.Get(protocol.HeaderProtocol), protocol.CodeMalformed); err != nil {

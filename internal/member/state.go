@@ -67,6 +67,9 @@ type runState struct {
 	// DeltaProgress is the run's progress in the round of the last delta.
 	DeltaProgress float64 `json:"delta_progress,omitzero"`
 
+	// RefusedDisclosures are those of the last view, if the policy refused it.
+	RefusedDisclosures []protocol.Disclosure `json:"refused_disclosures,omitempty"`
+
 	SavedCount     int                 `json:"saved_count"`
 	MissedCount    int                 `json:"missed_count"`
 	StateLossCount int                 `json:"state_loss_count"`

@@ -45,6 +45,8 @@ type Status struct {
 	BytesReceived int64 `json:"bytes_received"`
 	// Privacy is nil if the member has never asked for differential privacy or trained with it.
 	Privacy *PrivacyStatus `json:"privacy"`
+	// PolicyRefusal is nil unless the member declines the run.
+	PolicyRefusal *PolicyRefusal `json:"policy_refusal"`
 
 	MemberState protocol.MemberState `json:"member_state"`
 	RunState    protocol.RunState    `json:"run_state"`
@@ -82,7 +84,11 @@ func GetStatus(ctx context.Context, directory string) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	return describeState(directory, loaded, current), nil
+	stopped := &agent{directory: directory} // The policy needs nothing else.
+	stopped.state.Store(current)
+	status = describeState(directory, loaded, current)
+	status.PolicyRefusal, _ = stopped.findRefusal(nil) // `member check` reports the error.
+	return status, nil
 }
 
 // isAgentStopped also covers an agent that stops during the request.
@@ -120,6 +126,7 @@ func describeState(directory string, loaded Config, current *state) Status {
 func (a *agent) getStatus() Status {
 	current, view := a.state.Load(), a.view.Load()
 	status := describeState(a.directory, a.config, current)
+	status.PolicyRefusal, _ = a.findRefusal(view) // watchPolicy reports the error.
 	status.AgentRunning, status.BytesSent, status.BytesReceived = true, a.bytesSent.Load(), a.bytesReceived.Load()
 	status.Readiness, status.Download, status.RequiredLinkMbit = a.getReadiness(), a.download.Load(), a.cluster.GetRequiredLink()
 	if task := current.Run.getOpenTask(); task != nil {
@@ -134,7 +141,7 @@ func (a *agent) getStatus() Status {
 			status.Round = view.Round.Round
 		}
 		next := a.describeTask(view, current, a.trainer.getProfile().Mode)
-		status.TaskReady = next != nil && next.ID != status.TaskID
+		status.TaskReady = next != nil && next.ID != status.TaskID && status.PolicyRefusal == nil
 	}
 	if last := a.lastError.Load(); last != nil {
 		status.LastError = last.message

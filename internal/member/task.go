@@ -133,6 +133,9 @@ func (a *agent) issueTask(previousID string, mode TrainerMode) (*Task, error) {
 	if view == nil {
 		return nil, nil
 	}
+	if refusal, err := a.admitTrainer(view); refusal != nil || err != nil {
+		return nil, cmp.Or(err, refusal.convertToError())
+	}
 	run := &current.Run
 	if run.getOutbox() != nil && run.IsOutboxUnsent { // After an abandoned scan, only a discard request returns it.
 		return nil, a.convertAbandonedScan()

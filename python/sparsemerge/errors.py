@@ -29,6 +29,10 @@ class RunReplacedBeforeTrainingError(RunReplacedError):
     """The run for which the model was prepared was replaced before its first task."""
 
 
+class RunDeclinedError(SparsemergeError):
+    """The member's policy refuses the run. The message names the lines of member.toml that would accept it."""
+
+
 class ContractWithdrawnError(SparsemergeError):
     """A contract was withdrawn during training, so the model and the optimizer's state must be dropped."""
 

@@ -102,12 +102,13 @@ func DescribeMissingMembers(status protocol.Status) string {
 	}
 	message := fmt.Sprintf("the run waits for more active members (%d); see `sparsemerge member list`", requiredCount-activeCount)
 	if activeCount == 0 && slices.ContainsFunc(status.Members, func(member protocol.MemberStatus) bool { return member.Withdrawn }) {
-		return "every active member has withdrawn; end the run with `sparsemerge run stop`, or invite other members"
+		return "every active member has withdrawn; end the run with `sparsemerge run stop`, or invite other members; `sparsemerge member list` has their reasons"
 	}
 	// The cluster refuses to lower minimum_updates once members have relied on it.
 	if count := max(1, activeCount); run.TrainedRoundCount == 0 && (count < run.Settings.MinimumUpdates || (run.Settings.MinimumUpdates == 0 && count < protocol.LeastDerivedRoster)) {
 		minimum := min(count, cmp.Or(run.Settings.MinimumUpdates, protocol.LeastDerivedMinimum-1))
-		message += fmt.Sprintf(". To train with only %d, run `sparsemerge run update --set minimum_members=%[1]d --set minimum_updates=%d`; %s",
+		message += fmt.Sprintf(". To train with only %d, run `sparsemerge run update --set minimum_members=%[1]d --set minimum_updates=%d`; %s. "+
+			"A member that has started its trainer must accept that in its policy",
 			count, minimum, DescribeDisclosure(minimum))
 	}
 	return message

@@ -29,6 +29,7 @@ func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, pla
 			Run: run.ID, Round: version + 1, BaseVersion: version, BaseManifest: run.Manifests[version],
 			RosterCount: len(members), QuorumCount: quorumCount, DeadlineSeconds: settings.DeadlineSeconds,
 			LocalSteps: settings.LocalSteps, Overlap: settings.Overlap, Privacy: settings.Privacy.GetRequirement(), Progress: run.GetProgress(),
+			HasUnequalWeights: !settings.HasEqualWeights(),
 		},
 		// The period runs from close to close, but an outage before publication must not use up the next round.
 		Elapsed: min(sinceClose, run.GetDeadline()/10),

@@ -57,6 +57,7 @@ type LoggedCounts struct {
 	Refusals    int `json:"refusals,omitempty"`
 	Rotations   int `json:"rotations,omitempty"`
 	StateLosses int `json:"state_losses,omitempty"`
+	Rejoins     int `json:"rejoins,omitempty"`
 	StateMarks  int `json:"state_marks,omitempty"`
 	// Counted has each code with a record of counted refusals, and the count since that record.
 	Counted map[protocol.Code]uint64 `json:"counted,omitempty"`

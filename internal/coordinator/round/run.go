@@ -67,6 +67,8 @@ type Participant struct {
 	IsAbsent         bool   `json:"is_absent,omitzero"`
 	IsWithdrawn      bool   `json:"is_withdrawn,omitzero"`
 	WithdrawalReason string `json:"withdrawal_reason,omitzero"`
+	// IsDeclining is true if the member may end its withdrawal.
+	IsDeclining bool `json:"is_declining,omitzero"`
 
 	// Statistics come from the header of the last saved or pending update.
 	Statistics Statistics `json:"statistics,omitzero"`

@@ -165,7 +165,11 @@ func (s *scenario) runStep() string {
 		})
 	case "withdraw":
 		return s.applyForEachMember(func(member uint32) round.Command {
-			return round.Command{Withdraw: &round.Withdraw{Run: run.ID, Member: member, Reason: "privacy budget"}}
+			return round.Command{Withdraw: &round.Withdraw{Run: run.ID, Member: member, Reason: "privacy budget", IsDecline: s.step.HasArg("temporary")}}
+		})
+	case "rejoin":
+		return s.applyForEachMember(func(member uint32) round.Command {
+			return round.Command{Withdraw: &round.Withdraw{Run: run.ID, Member: member, IsRejoin: true}}
 		})
 	case "control-run":
 		return s.applyCommand(round.Command{ControlRun: &round.ControlRun{Run: run.ID, Action: protocol.RunAction(s.getText("action", ""))}})

@@ -26,7 +26,7 @@ func (c *Tick) computeDecision(s *State, _ *Command) (decision, error) {
 		interval := c.Elapsed - round.Elapsed
 		// This uses the state before the tick, so held updates have one tick interval after the expiry to become pending.
 		closesEmpty := run.isMinimumUnreachable() && !run.hasOutstandingUpdate()
-		round.Elapsed, round.Closed = c.Elapsed, c.Elapsed >= round.GetDeadline() || closesEmpty
+		round.Elapsed, round.Closed = c.Elapsed, c.Elapsed >= round.GetDeadline() || closesEmpty || run.isCompleteWithoutDecliners()
 		if c.IsIdle {
 			round.IdleTime += interval
 		}

@@ -46,9 +46,11 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 	view.ProtocolLevel, view.Rounds, view.Privacy = protocol.TrainerLevel, run.GetTotalRoundCount(), run.Settings.Privacy.GetRequirement()
 	view.SlowestLinkMbit = run.Settings.SlowestLinkMbit
 	participant := run.Participants[view.Member.ID]
-	view.Member.LastSavedRound, view.Member.Withdrawn = participant.LastSavedRound, participant.IsWithdrawn
+	view.Member.LastSavedRound, view.Member.Withdrawn = participant.LastSavedRound, participant.IsWithdrawn && !participant.IsDeclining
 	view.Member.ExpiredReservations = participant.ExpiredCount
-	if participant.IsWithdrawn {
+	if view.Member.Declining = participant.IsDeclining; view.Member.Declining {
+		view.Tag += ".declining"
+	} else if participant.IsWithdrawn {
 		view.Tag += ".withdrawn"
 	}
 	round := run.Round

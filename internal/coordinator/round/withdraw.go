@@ -2,29 +2,103 @@ package round
 
 import "sparsemerge/internal/format/protocol"
 
+// rejoinLimit bounds the log entries and audit records that one member's temporary withdrawals add per version.
+const rejoinLimit = 16
+
 // Withdraw removes a member, at its own request, from the roster of every later round of a run.
 type Withdraw struct {
 	Run    protocol.RunID `json:"run"`
 	Member uint32         `json:"member"`
 	Reason string         `json:"reason"`
+	// IsDecline makes the withdrawal temporary. It also covers the open round, to which the member sends nothing.
+	IsDecline bool `json:"is_decline,omitzero"`
+	// IsRejoin ends a temporary withdrawal instead.
+	IsRejoin bool `json:"is_rejoin,omitzero"`
 }
 
 func (c *Withdraw) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
-	if err != nil || run != s.GetLastRun() || run.Participants[c.Member].IsWithdrawn {
+	if err != nil || run != s.GetLastRun() {
 		return decision{}, err
+	}
+	participant := run.Participants[c.Member]
+	if c.IsRejoin {
+		return c.decideRejoin(s, run)
+	}
+	if participant.IsWithdrawn && (c.IsDecline || !participant.IsDeclining) {
+		return decision{}, nil
 	}
 	return newEffect(func(log auditor) {
 		run.changeParticipant(c.Member, func(participant *Participant) {
-			participant.IsWithdrawn, participant.WithdrawalReason = true, truncateDetail(c.Reason)
+			participant.IsWithdrawn, participant.IsDeclining, participant.WithdrawalReason = true, c.IsDecline, truncateDetail(c.Reason)
 		})
+		if c.IsDecline && run.Round != nil {
+			run.releaseReservation(c.Member)
+			run.Round.Closed = run.Round.Closed || run.isCompleteWithoutDecliners()
+		}
 		log(protocol.AuditRecord{Event: protocol.EventWithdrawn, Run: run.ID, Round: run.GetVersion() + 1, Member: c.Member, Detail: c.Reason})
 	}), nil
 }
 
-// cancelWithdrawal follows a new invitation, because a thief may have withdrawn the member with its earlier key.
+func (c *Withdraw) decideRejoin(s *State, run *Run) (decision, error) {
+	member := s.GetMember(c.Member)
+	if !run.Participants[c.Member].IsDeclining {
+		return decision{}, nil
+	}
+	if member.Logged.Rejoins >= rejoinLimit {
+		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "the member has rejoined %d times since the last version; wait for the next", rejoinLimit)
+	}
+	return newEffect(func(log auditor) {
+		member.Logged.Rejoins++
+		s.cancelWithdrawal(c.Member)
+		log(protocol.AuditRecord{Event: protocol.EventRejoined, Run: run.ID, Round: run.GetVersion() + 1, Member: c.Member})
+	}), nil
+}
+
+// cancelWithdrawal also follows a new invitation, because a thief may have withdrawn the member with its earlier key.
 func (s *State) cancelWithdrawal(member uint32) {
 	if run := s.GetLastRun(); run != nil && run.Participants[member].IsWithdrawn {
-		run.changeParticipant(member, func(participant *Participant) { participant.IsWithdrawn, participant.WithdrawalReason = false, "" })
+		run.changeParticipant(member, func(participant *Participant) {
+			participant.IsWithdrawn, participant.IsDeclining, participant.WithdrawalReason = false, false, ""
+		})
 	}
+}
+
+// isCompleteWithoutDecliners reports whether the open round has the quorum of the members that have not declined it, or
+// those are too few to save an update. It would otherwise last until its deadline. The minimum is never lowered.
+func (r *Run) isCompleteWithoutDecliners() bool {
+	round, remainingCount := r.Round, 0
+	for member := range round.Roster {
+		_, isSaved := round.Saved[member]
+		if _, isPending := round.Pending[member]; isSaved || isPending || !r.Participants[member].IsDeclining {
+			remainingCount++
+		}
+	}
+	if remainingCount == len(round.Roster) {
+		return false
+	}
+	if len(round.Saved) == 0 {
+		return remainingCount < max(1, round.Descriptor.MinimumUpdates)
+	}
+	quorumCount, _ := r.Settings.ComputeQuorum(remainingCount)
+	return len(round.Saved) >= quorumCount && len(round.Reservations.Awaited) == 0
+}
+
+// GetDisclosure returns the disclosure that the last run offers to member, or nil if there is no run to join.
+func (s *State) GetDisclosure(member *Member) *protocol.Disclosure {
+	run := s.GetLastRun()
+	if member == nil || run == nil || run.Ending == protocol.RunRestored {
+		return nil
+	}
+	otherCount := 0
+	if run.Round != nil {
+		otherCount = run.Round.Descriptor.RosterCount - int(min(1, run.Round.Roster[member.ID]))
+	} else {
+		for _, other := range s.Members {
+			if other != member && run.AdmitsMember(other) {
+				otherCount++
+			}
+		}
+	}
+	return new(run.Settings.GetDisclosure(run.ID, otherCount+1))
 }

@@ -25,7 +25,8 @@ func TestExcerptGivesTheFactorOfItsManifest(t *testing.T) {
 			manifest.Updates[0].Weight = 1
 		}
 		excerpt := protocol.NewManifestExcerpt(manifest, digest.Digest{}, 2)
-		require.Equal(t, manifest.GetFactor(), float32(excerpt.Manifest.Scale*manifest.Plan.Step/float64(excerpt.SavedWeight)), manifest)
+		factor := float32(excerpt.Manifest.Scale * manifest.Plan.Step / float64(excerpt.SavedWeight))
+		require.Equal(t, math.Float32bits(manifest.GetFactor()), math.Float32bits(factor), manifest)
 	}
 }
 

@@ -32,9 +32,11 @@ const (
 	CodeConflict        Code = "conflict"
 	CodeUnavailable     Code = "unavailable"
 	CodeOutdatedCount   Code = "outdated_count"
+	// CodePolicy is given only by an agent to its trainer, so ListCodes omits it.
+	CodePolicy Code = "policy"
 )
 
-// ListCodes returns every refusal code.
+// ListCodes returns every refusal code of the cluster.
 func ListCodes() []Code {
 	return []Code{
 		CodeMalformed, CodeTooLarge, CodeBadSignature, CodeReplay, CodeNormBound, CodeEntryBound, CodeWeightMismatch,

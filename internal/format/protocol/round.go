@@ -30,6 +30,8 @@ type Descriptor struct {
 	// Both are absent if the round saves any single update.
 	MinimumUpdates int `json:"minimum_updates,omitzero"`
 	MinimumEntries int `json:"minimum_entries,omitzero"`
+	// HasUnequalWeights is true if the weights follow the members' contract counts.
+	HasUnequalWeights bool `json:"has_unequal_weights,omitzero"`
 	// Privacy is absent unless the run requires it.
 	Privacy Privacy `json:"privacy,omitzero"`
 }
@@ -56,7 +58,7 @@ type Receipt struct {
 
 func (Receipt) getSigningContext() string { return "sparsemerge receipt\n" }
 
-// View is one member's linearizable view of the current run. Its fields other than Descriptor are protected by TLS only.
+// View is one member's linearizable view of the current run. Its fields other than Disclosure and Descriptor are protected by TLS only.
 type View struct {
 	// Tag changes when the run state, version, round state, coordinators, revocations, the member's state or its hold changes.
 	Tag          string   `json:"tag"`
@@ -79,6 +81,8 @@ type View struct {
 	Version  uint32        `json:"version"`
 	Manifest digest.Digest `json:"manifest,omitzero"`
 
+	// Disclosure is that of the later rounds. The operator's view has none.
+	Disclosure *Signed[Disclosure] `json:"disclosure,omitempty"`
 	// Descriptor is present from the opening of round Version+1 until its publication.
 	Descriptor       *Signed[Descriptor] `json:"descriptor,omitempty"`
 	RoundOpen        bool                `json:"round_open"`
@@ -109,6 +113,8 @@ type MemberView struct {
 	ContractCount uint32 `json:"contract_count,omitzero"`
 	// Withdrawn is true once the member has withdrawn from the run.
 	Withdrawn bool `json:"withdrawn,omitzero"`
+	// Declining is true instead during a temporary withdrawal.
+	Declining bool `json:"declining,omitzero"`
 	// StateMark is the mark that RouteStateMark stored last. It is nil until every coordinator has that route.
 	StateMark *StateMark `json:"state_mark,omitempty"`
 	// ExpiredReservations counts the reservations that the member was too late for since its last saved update.
@@ -149,6 +155,8 @@ func (r Readiness) ValidateValue() error {
 // Withdrawal removes the requesting member from the roster of every later round of a run.
 type Withdrawal struct {
 	Reason string `json:"reason"`
+	// IsTemporary withdraws the member from the open round too, and only until it calls RouteRejoin.
+	IsTemporary bool `json:"is_temporary,omitzero"`
 }
 
 // Evaluation is a member's loss on its own held-out data.

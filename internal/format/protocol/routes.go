@@ -20,6 +20,7 @@ const (
 	RouteEvaluation    Route = "POST /v1/runs/{run}/evaluations"                  // Evaluation
 	RouteStateLoss     Route = "POST /v1/runs/{run}/state-losses"                 // StateLoss
 	RouteWithdraw      Route = "POST /v1/runs/{run}/withdrawals"                  // Withdrawal
+	RouteRejoin        Route = "DELETE /v1/runs/{run}/withdrawals"                // ends a temporary Withdrawal
 	RouteSpecification Route = "GET /v1/runs/{run}/specification"                 // Specification
 	RouteCoordinateMap Route = "GET /v1/runs/{run}/coordinate-map"                // bytes; supports Range
 	RouteManifest      Route = "GET /v1/runs/{run}/versions/{version}/manifest"   // Signed[Manifest]; for a member, ExcerptResponse if it has updates

@@ -306,7 +306,7 @@ const (
 func ListAuditEvents() []string {
 	return []string{
 		EventRefused, EventRefusalsCounted, EventInvited, EventEnrolled, EventKeyRotated, EventMemberChanged, EventScreened, EventWeightLimited,
-		EventWeightRestored, EventSuspensionEnded, EventStateLoss, EventWithdrawn, EventRunCreated, EventRunUpdated, EventRunControlled,
+		EventWeightRestored, EventSuspensionEnded, EventStateLoss, EventWithdrawn, EventRejoined, EventRunCreated, EventRunUpdated, EventRunControlled,
 		EventRunPausedByLoss, EventRunFinished, EventPublished, EventRestored, EventCertificatesRevoked,
 	}
 }

@@ -15,7 +15,7 @@ from urllib.parse import urlencode
 import numpy
 
 from sparsemerge.agent.binary import find_binary
-from sparsemerge.errors import RevokedError, SparsemergeError
+from sparsemerge.errors import RevokedError, RunDeclinedError, SparsemergeError
 
 # Exceeds the agent's 20 s long poll, and its time to commit a large delta to a slow disk.
 REQUEST_TIMEOUT_SECONDS = 300
@@ -41,6 +41,7 @@ class Run:
     rounds: int = 0
     contract_count: int = 0
     privacy: dict[str, float] | None = None
+    policy_refusal: dict[str, Any] | None = None
 
 
 @dataclasses.dataclass(frozen=True)
@@ -199,6 +200,8 @@ class AgentClient:
             raise AgentUnavailableError(f"the agent of {self.member_directory} does not answer: {error}") from error
         if response.status == HTTPStatus.NOT_FOUND and response.headers.get_content_type() != "application/json":
             raise SparsemergeError(f"the agent of {self.member_directory} is of an older release; restart it")
+        if json.loads(refusal).get("code") == "policy":
+            raise RunDeclinedError(json.loads(refusal)["message"])
         message = f"the agent of {self.member_directory} refused {path}: {json.loads(refusal)['message']}"
         if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
             raise AgentUnavailableError(message)

@@ -4,14 +4,15 @@ import dataclasses
 import json
 import logging
 import threading
+import time
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 from sparsemerge.agent.client import Run
 from sparsemerge.agent.connection import AgentConnection
 from sparsemerge.agent.prefetch import run_in_background
 from sparsemerge.durable import replace_file
-from sparsemerge.errors import SparsemergeError
+from sparsemerge.errors import RunDeclinedError, SparsemergeError
 from sparsemerge.training import run_record
 from sparsemerge.training.result_directory import ADAPTER_NAME, deliver_result
 from sparsemerge.training.run_record import RunRecord
@@ -20,6 +21,7 @@ logger = logging.getLogger(__name__)
 
 FILE_NAME = "joined-run.json"
 FORMAT_VERSION = 1
+POLICY_POLL_SECONDS = 1
 
 
 @dataclasses.dataclass(frozen=True)
@@ -43,7 +45,7 @@ class RunSelection:
 
     Args:
         connection: The connection to the member's agent.
-        follows: Joins every later run.
+        follows: Joins every later run that the member's policy accepts.
         resumes: Continues the previous start even if that has finished its run.
     """
 
@@ -75,6 +77,8 @@ class RunSelection:
                 return False
             if joined.privacy not in (None, run.privacy):
                 raise SparsemergeError(f"the run was replaced by one whose privacy settings differ; {remedy}")
+        if run.policy_refusal:
+            self._wait_for_policy(run)
         trained_run_id = run.run_id if joined.trained_run_id == run.run_id else ""
         is_delivered = has_result and joined.trained_run_id != trained_run_id
         self._write_file(
@@ -93,6 +97,19 @@ class RunSelection:
     def record_result(self) -> None:
         """Follows the delivery of the joined run's result."""
         self._write_file(trained_run_id=self._joined.run_id, is_finished=True)
+
+    def _wait_for_policy(self, run: Run) -> NoReturn:
+        """With `follows`, waits until the policy accepts `run` or another run begins. The caller then starts again."""
+        assert run.policy_refusal
+        message = "{cause}; {fix}".format_map(run.policy_refusal)
+        if not self._follows:
+            raise SparsemergeError(message)
+        logger.warning("%s. Waiting for that, or for another run", message)
+        while True:
+            status = self._connection.repeat_request(self._connection.client.observe_status)
+            if (status.get("run_id"), status["policy_refusal"]) != (run.run_id, run.policy_refusal):
+                raise RunDeclinedError(message)
+            time.sleep(POLICY_POLL_SECONDS)
 
     def _watch_first_run(self) -> None:
         while self._is_undecided:

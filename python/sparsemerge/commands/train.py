@@ -16,6 +16,7 @@ from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import (
     BudgetExhaustedError,
     ContractWithdrawnError,
+    RunDeclinedError,
     RunReplacedBeforeTrainingError,
     RunReplacedError,
     SparsemergeError,
@@ -186,7 +187,8 @@ def _train_in_runs(arguments: argparse.Namespace, hold: UpdateHold) -> None:
                 lambda: selections.append(RunSelection(member.get_connection(), arguments.follow, arguments.resume))
             )
             while True:
-                with contextlib.suppress(RunReplacedError, ContractWithdrawnError):  # join_run decides what follows.
+                # join_run decides what follows.
+                with contextlib.suppress(RunReplacedError, RunDeclinedError, ContractWithdrawnError):
                     train_in_run(member)
                     if not arguments.follow:
                         return

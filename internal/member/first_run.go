@@ -1,0 +1,101 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/platform/durable"
+)
+
+// The first run is not part of the state, because the agent continues after a loss of the database.
+const (
+	firstRunFileName      = "first-run.toml"
+	firstRunFormatVersion = 1
+)
+
+// firstRun is the run that a member's trainer first joined. Its RosterCount grows with that run's roster.
+type firstRun struct {
+	FormatVersion int `toml:"format_version" comment:"The run that this member first joined. To accept others, use [policy] in member.toml."`
+	runSubject
+	protocol.Disclosure
+}
+
+// readFirstRun returns nil if the member has not joined a run.
+func readFirstRun(directory string) (*firstRun, error) {
+	var first firstRun
+	path := filepath.Join(directory, firstRunFileName)
+	if err := config.ReadTOML(path, &first); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil //nolint:nilnil // That is a regular result.
+	} else if err != nil {
+		return nil, err
+	}
+	if err := durable.CheckFormatVersion(first.FormatVersion, firstRunFormatVersion); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &first, nil
+}
+
+func writeFirstRun(directory string, first firstRun) error {
+	first.FormatVersion = firstRunFormatVersion
+	return config.WriteTOML(filepath.Join(directory, firstRunFileName), first)
+}
+
+// recordFirstRun stores offer if it is the member's first, or raises the first run's derived minimum. The caller holds
+// transitionMutex.
+func (a *agent) recordFirstRun(subject runSubject, offer protocol.Disclosure) error {
+	first, err := readFirstRun(a.directory)
+	if err != nil {
+		return err
+	}
+	if first == nil {
+		return writeFirstRun(a.directory, firstRun{runSubject: subject, Disclosure: offer})
+	}
+	previousMinimum := first.ComputeMinimumUpdates(offer.RosterCount)
+	if first.RosterCount = offer.RosterCount; first.Run == offer.Run && first.ComputeMinimumUpdates(offer.RosterCount) > previousMinimum {
+		return writeFirstRun(a.directory, *first)
+	}
+	return nil
+}
+
+func (r *runState) hasTrained() bool { return r.Task != nil || r.AcceptedSequence > 0 }
+
+// inferFirstRun returns run if the member has trained in it, for a directory without firstRunFileName, as one of a
+// release before 0.6.0. What neither its last task nor view states is taken to be the default.
+func inferFirstRun(directory string, run *runState, view client.View) *firstRun {
+	if !run.hasTrained() {
+		return nil
+	}
+	subject, _ := readSubject(directory, run) // Without the file, no later run has the same subject.
+	first := &firstRun{runSubject: subject, Disclosure: protocol.GetDefaultRunSettings().GetDisclosure(run.ID, 0)}
+	if view.Run == run.ID && view.Offer != nil {
+		first.Disclosure = *view.Offer
+	} else if run.Task != nil {
+		first.Disclosure = run.Task.Descriptor.GetDisclosure()
+	}
+	return first
+}
+
+// restoreFirstRun precedes the entry into a later run, which deletes what inferFirstRun needs.
+func (a *agent) restoreFirstRun(ctx context.Context, view *timedView) error {
+	run := &a.state.Load().Run
+	if !run.hasTrained() || isFilePresent(filepath.Join(a.directory, firstRunFileName)) {
+		return nil
+	}
+	if err := a.restoreSpecification(ctx, run); !protocol.IsConclusive(err) {
+		return err
+	}
+	a.transitionMutex.Lock()
+	defer a.transitionMutex.Unlock()
+	first, err := readFirstRun(a.directory)
+	if err != nil {
+		return err
+	}
+	return writeFirstRun(a.directory, *cmp.Or(first, inferFirstRun(a.directory, run, view.View)))
+}
