@@ -1,6 +1,7 @@
 """Finds the names of people and organizations with a named-entity model, and replaces them with Faker's."""
 
 import bisect
+import collections
 import functools
 import logging
 import os
@@ -13,16 +14,19 @@ from faker import Faker
 from spellchecker import SpellChecker
 
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.redaction.matching import TermMatcher, compute_key
+from sparsemerge.redaction.matching import Span, TermMatcher, compute_key
 from sparsemerge.redaction.redactor import Replacement
 
 logger = logging.getLogger(__name__)
 
-MODEL_NAME = os.environ.get("SPARSEMERGE_NAME_MODEL") or "dslim/distilbert-NER"
+MODEL_NAME = os.environ.get("SPARSEMERGE_NAME_MODEL") or "dslim/bert-base-NER"
 PERSON, ORGANIZATION = "PER", "ORG"
 # The model was trained on sentences, and misses more names in longer windows.
 WINDOW_TOKEN_COUNT, WINDOW_OVERLAP_TOKEN_COUNT = 128, 16
 MINIMUM_KEY_LENGTH = 3
+# The model reads this many occurrences of each CANDIDATE, with this many characters on each side.
+OCCURRENCE_LIMIT, CONTEXT_LENGTH = 2, 60
+CANDIDATE = regex.compile(r"\p{Lu}\w*(?:(?:[ &-]+|, (?=Inc|L))\p{Lu}\w*)*")
 CAPITALIZED_WORD = regex.compile(r"(?<=\p{Lu})\p{Lu}+")
 LEGAL_FORMS = r"inc|incorporated|corp|corporation|company|co|ltd|limited|l\.?l\.?[cp]|l\.?p|plc|gmbh|ag|s\.?a|[bn]\.?v"
 LEGAL_FORM = regex.compile(rf"(?i)(?:(?:^|[\s,]+)(?:{LEGAL_FORMS})\.?)+$")
@@ -104,13 +108,26 @@ class NamePseudonymizer:
         text = CAPITALIZED_WORD.sub(lambda match: match[0].lower(), text)
         words = list(WORD.finditer(text))
         starts, ends = [word.start() for word in words], [word.end() for word in words]
-        for entity in self._pipeline(text) if words else ():
-            covered = words[bisect.bisect_right(ends, entity["start"]) : bisect.bisect_left(starts, entity["end"])]
-            covered = [word for word in covered if not (word[0].islower() and self._is_ordinary(word[0]))]
-            if covered and entity["entity_group"] in (PERSON, ORGANIZATION):
-                end = covered[-1].end()
-                legal_form = FOLLOWING_LEGAL_FORM.match(text, end)
-                yield text[covered[0].start() : legal_form.end() if legal_form else end], entity["entity_group"]
+        for window in self._select_windows(text):
+            for entity in self._pipeline(text[window.start : window.end]):
+                start, end = window.start + entity["start"], window.start + entity["end"]
+                covered = words[bisect.bisect_right(ends, start) : bisect.bisect_left(starts, end)]
+                covered = [word for word in covered if not (word[0].islower() and self._is_ordinary(word[0]))]
+                if covered and entity["entity_group"] in (PERSON, ORGANIZATION):
+                    end = (FOLLOWING_LEGAL_FORM.match(text, covered[-1].end()) or covered[-1]).end()
+                    yield text[covered[0].start() : end], entity["entity_group"]
+
+    def _select_windows(self, text: str) -> list[Span]:
+        """Returns the surroundings of the first occurrences of each possible name. The rest would only cost time."""
+        counts, windows = collections.Counter[str](), list[Span]()
+        for match in CANDIDATE.finditer(text):
+            counts[match[0]] += 1
+            if counts[match[0]] > OCCURRENCE_LIMIT or (match[0].isalpha() and self._is_ordinary(match[0])):
+                continue
+            start = text.rfind(" ", 0, max(0, match.start() - CONTEXT_LENGTH)) + 1
+            end = text.find(" ", match.end() + CONTEXT_LENGTH) % (len(text) + 1)
+            windows.append(Span(windows.pop().start if windows and start <= windows[-1].end else start, end))
+        return windows
 
     def _is_ordinary(self, text: str) -> bool:
         return not self._dictionary.unknown(regex.findall(r"\p{L}{2,}", ROLE.sub("", text)))
