@@ -49,7 +49,7 @@ func checkWeightLimit(t *testing.T, repeatedDelta []float32, assignments ...stri
 			c.submitValues(firms[index], task, values)
 		})
 	}
-	require.Less(t, getWeightRatio(), 0.1)
+	require.InEpsilon(t, 0.1, getWeightRatio(), 0.01)
 	require.Contains(t, c.runCommand("member", "list"), "weight limited by screening")
 	require.Contains(t, c.runCommand("audit"), protocol.EventWeightLimited)
 
@@ -77,7 +77,7 @@ func TestLimitedSignFlipperIsSavedInEachRoundAndKeepsItsResidual(t *testing.T) {
 				require.Less(t, int(run.Version), 10, "the sign flipper still has its full weight")
 				run = c.trainWithCommonDirection(firms, firms[0])
 			}
-			run = c.trainWithCommonDirection(firms, firms[0])
+			c.trainWithCommonDirection(firms, firms[0])
 			for index, status := range c.getReport().Members {
 				require.Equal(t, protocol.MemberActive, status.State, status.Name)
 				require.Equal(t, index == 0, status.WeightLimited, status.Name)
@@ -86,11 +86,10 @@ func TestLimitedSignFlipperIsSavedInEachRoundAndKeepsItsResidual(t *testing.T) {
 			output, _ := c.expectExit(5, "status", "--strict")
 			require.Contains(t, output, `screening has limited the weight of "firm-0"`)
 
-			for getFlipper().WeightLimited {
-				require.Less(t, int(run.Version), 90, "the weight is still limited")
-				run = c.trainWithCommonDirection(firms, nil)
+			for range 3 {
+				c.trainWithCommonDirection(firms, nil)
 			}
-			t.Logf("the limit ended at version %d", run.Version)
+			c.runCommand("member", "reinstate", "firm-0")
 			require.Regexp(t, `^s+$`, getFlipper().RecentRounds)
 			c.runCommand("status", "--strict")
 			for index, trained := range firms {

@@ -8,9 +8,11 @@ import (
 // Screening keeps one cumulative sum (CUSUM) of evidence per member. journal/screening-by-loss-saved.md,
 // journal/screening-small-rosters.md and journal/screening-without-suspensions.md have the measurements behind these constants.
 const (
-	// A sum above evidenceLimit limits the member's weight. A new limit raises the sum to initialEvidence, so that chance
-	// does not end it. maximumEvidence makes the time of a recovery independent of the length of the attack.
-	evidenceLimit, initialEvidence, maximumEvidence = 6, 9, 12
+	// A sum above evidenceLimit limits the member's weight. maximumEvidence makes the time of a recovery independent of the
+	// length of the attack.
+	evidenceLimit, maximumEvidence = 6, 12
+	// An agreement is noisy, so a limit that it starts begins at initialEvidence, and one that it ends leaves finalEvidence.
+	initialEvidence, finalEvidence = 9, 3
 	// leastDivisor divides the weight up to initialEvidence. Such updates still have enough entries to show an agreement.
 	leastDivisor = 10
 	// An agreement counts above agreementAllowance.
@@ -71,35 +73,45 @@ func AccumulateEvidence(state State, scores []Score) State {
 	sums := map[uint32]float64{}
 	maps.Copy(sums, state.EvidenceSums)
 	for _, score := range scores {
-		sum := sums[score.Member]
-		evidence := computeEvidence(score)
-		if state.IsWeightLimited(score.Member) {
-			evidence = computeLimitedEvidence(score, sum > initialEvidence)
-		}
-		sum += evidenceLimit * min(max(evidence, -1), 1) / math.Log2(float64(1+score.SavedCount))
-		if sum > evidenceLimit && !state.IsWeightLimited(score.Member) {
-			sum = initialEvidence
-		}
-		if sums[score.Member] = min(sum, maximumEvidence); sum <= 0 {
+		if sums[score.Member] = addEvidence(sums[score.Member], score); sums[score.Member] <= 0 {
 			delete(sums, score.Member)
 		}
 	}
 	return State{EvidenceSums: sums}
 }
 
-// computeEvidence returns the evidence for a weight limit, or against it if negative.
-func computeEvidence(score Score) float64 {
+// addEvidence returns a member's sum after the update that has score.
+func addEvidence(sum float64, score Score) float64 {
+	addClamped := func(evidence float64) float64 {
+		return min(sum+evidenceLimit*min(max(evidence, -1), 1)/math.Log2(float64(1+score.SavedCount)), maximumEvidence)
+	}
+	if sum > evidenceLimit {
+		if next := addClamped(computeLimitedEvidence(score, sum > initialEvidence)); next > evidenceLimit {
+			return next
+		}
+		return finalEvidence
+	}
+	opposition, repetition := computeEvidence(score)
+	next := addClamped(max(opposition, repetition))
+	if next > evidenceLimit && opposition > 0 {
+		return initialEvidence
+	}
+	return next
+}
+
+// computeEvidence returns the evidence of both rules for a weight limit, or against it if negative.
+func computeEvidence(score Score) (opposition, repetition float64) {
 	// A member with far more compute also repeats, because the bounds delay its residual.
 	if score.Agreement > max(agreementAllowance, score.MedianAgreement)+agreementAllowance {
-		return -1
+		return -1, -1
 	}
 	// A repetition confirms a weak opposition. The square suppresses its noise.
-	opposition := -score.Agreement + math.Pow(max(0, score.Repetition)/repetitionRange, 2)
+	opposition = -score.Agreement + math.Pow(max(0, score.Repetition)/repetitionRange, 2)
 	allowance := oppositionAllowance + allowanceGrowth*math.Log2(float64(1+score.SavedCount))
 	// Opposition counts only while the median member agrees, because honest members oppose each other once the model has
 	// learned what they have in common.
-	oppositionEvidence := min((opposition-allowance)/oppositionRange, score.MedianAgreement-agreementAllowance)
-	return max(oppositionEvidence, (score.Repetition-repetitionAllowance)/repetitionRange)
+	opposition = min((opposition-allowance)/oppositionRange, score.MedianAgreement-agreementAllowance)
+	return opposition, (score.Repetition - repetitionAllowance) / repetitionRange
 }
 
 // computeLimitedEvidence is computeEvidence for an update that a limited weight has thinned, which leaves at most a tenth of its

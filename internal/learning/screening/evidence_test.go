@@ -81,6 +81,16 @@ func TestRecoveryAfterAnAttackOfAnyLengthTakesAsManyUpdatesAsADetection(t *testi
 	}
 }
 
+// The first whole updates after a limit take back the levels that have overshot, and so oppose the others.
+func TestTwoOpposingUpdatesDoNotRenewALimitThatAnAgreementHasEnded(t *testing.T) {
+	record := memberRecord{savedCount: 20}.addUpdates(5, opposing)
+	for record.IsWeightLimited(0) {
+		record = record.addUpdates(1, agreeing)
+	}
+	require.False(t, record.addUpdates(2, opposing).IsWeightLimited(0))
+	require.True(t, record.addUpdates(3, opposing).IsWeightLimited(0))
+}
+
 func TestOneUpdateWithEvidenceRenewsALimitThatAnEmptyRoundHasEnded(t *testing.T) {
 	record := memberRecord{}.addUpdates(100, opposing)
 	record.State = record.EndWeightLimit(0)
