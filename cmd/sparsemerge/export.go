@@ -19,8 +19,8 @@ func newExportCommand() *cobra.Command {
 		Use:   "export DIRECTORY",
 		Short: "Write a version as a PEFT adapter directory",
 		Long: "Download a version, verify it against its signed manifest, and write a directory that\n" +
-			"PeftModel.from_pretrained loads. The default is the result of the newest run: its last version, unless\n" +
-			"the members found that clearly worse or did not confirm it. training.json in DIRECTORY names the version.",
+			"PeftModel.from_pretrained loads. The default is the result of the newest run, or its best version while it\n" +
+			"is active. If the result is undecided, name a version. training.json in DIRECTORY names the version.",
 		Example: "  sparsemerge export adapter",
 		Args:    cobra.ExactArgs(1),
 		PreRun:  reduceHeapGrowth,
@@ -28,7 +28,7 @@ func newExportCommand() *cobra.Command {
 	selector := addRunFlag(command)
 	version := command.Flags().Uint32("version", 0, "export this version, if it is still retained")
 	best := command.Flags().Bool("best", false, "export the version with the lowest held-out loss")
-	last := command.Flags().Bool("last", false, "export the last version, even if it is clearly worse than the best")
+	last := command.Flags().Bool("last", false, "export the last version, even if the members have not accepted it")
 	force := command.Flags().Bool("force", false, "replace an adapter in DIRECTORY")
 	command.MarkFlagsMutuallyExclusive("version", "best", "last")
 	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, arguments []string) error {
@@ -42,20 +42,16 @@ func newExportCommand() *cobra.Command {
 		case *best && run.Settings.Privacy.IsRequired():
 			return protocol.NewRefusal(protocol.CodeNotFound, "run %q is private, so it has no held-out loss and no best version; omit --best, or use --version", run.Name)
 		case *best && run.BestVersion == nil:
-			return protocol.NewRefusal(protocol.CodeNotFound, "run %q has no best version, because no version has held-out losses from half of the members; omit --best", run.Name)
+			return protocol.NewRefusal(protocol.CodeNotFound, "run %q has no best version, because most members have not reported a held-out loss of its start; omit --best", run.Name)
 		case *best:
 			*version = *run.BestVersion
 		case *last:
 			*version = run.Version
 		case !command.Flags().Changed("version"):
-			result, err := cluster.Client.WaitForResult(ctx, run.ID)
-			if err != nil {
+			if run, err = waitForDecidedResult(ctx, cluster, run.ID); err != nil {
 				return err
 			}
-			if run, err = cluster.FindRun(ctx, run.ID.String()); err != nil { // Reports have arrived during the wait.
-				return err
-			}
-			*version, run.ResultVersion, run.Version, run.IsLastUnconfirmed = result.Version, result.Version, result.LastVersion, result.IsLastUnconfirmed
+			*version = run.ResultVersion
 		case *version > run.Version:
 			return protocol.NewRefusal(protocol.CodeNotFound, "--version is %d, but the newest version of run %q is %d", *version, run.Name, run.Version)
 		}
@@ -63,7 +59,7 @@ func newExportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		result := exportResult{Export: export, BestVersion: run.BestVersion, LastVersion: run.Version}
+		result := exportResult{Export: export, BestVersion: run.BestVersion, LastVersion: run.Version, IsPublic: run.IsResultPublic && *version == run.ResultVersion}
 		return printMessage(command, result, "Exported version %d of run %q to %s.%s", export.Version, run.Name, export.Directory, describeBestVersion(run, export.Version))
 	})
 	return command
@@ -73,23 +69,45 @@ type exportResult struct {
 	operator.Export
 	BestVersion *uint32 `json:"best_version,omitempty"`
 	LastVersion uint32  `json:"last_version"`
+	// IsPublic is true if the export is a result that was chosen on public text.
+	IsPublic bool `json:"is_public,omitzero"`
 }
 
-// describeResultCause returns one clause that says why the result of run is not its last version.
-func describeResultCause(run protocol.RunStatus) string {
-	if run.IsLastUnconfirmed {
-		return "fewer than half of the members confirmed the last version"
+// waitForDecidedResult returns the status of a run once it has a result, and refuses an undecided one.
+func waitForDecidedResult(ctx context.Context, cluster *operator.Operator, id protocol.RunID) (protocol.RunStatus, error) {
+	if _, err := cluster.Client.WaitForResult(ctx, id); err != nil {
+		return protocol.RunStatus{}, err
 	}
-	return "the last version is clearly worse"
+	run, err := cluster.FindRun(ctx, id.String())
+	if err == nil && run.IsResultUndecided {
+		err = protocol.NewRefusal(protocol.CodeConflict, "the result of run %q is %s. Name a version: --version %d is no worse than the start, and --last is unverified",
+			run.Name, describeResult(run), run.ResultVersion)
+	}
+	return run, err
 }
 
-// describeBestVersion returns a further line of output if the exported version is not both the best and the last.
+// describeResult completes the sentence "the result is".
+func describeResult(run protocol.RunStatus) string {
+	description := fmt.Sprintf("version %d", run.ResultVersion)
+	switch {
+	case run.IsResultUndecided:
+		return fmt.Sprintf("undecided, because too few members have compared version %d with the start", run.Version)
+	case run.ResultVersion == run.Version:
+	case run.IsLastUnconfirmed:
+		description += fmt.Sprintf(", because too few members have accepted version %d", run.Version)
+	default:
+		description += fmt.Sprintf(", because the members have rejected version %d", run.Version)
+	}
+	if run.IsResultPublic {
+		description += "; it is unverified on contracts, because a private run compares versions only on public text"
+	}
+	return description
+}
+
+// describeBestVersion returns a further line of output unless the exported version is the last, and the best on held-out text.
 func describeBestVersion(run protocol.RunStatus, exported uint32) string {
-	if exported == run.ResultVersion && run.IsLastUnconfirmed {
-		return fmt.Sprintf("\nIt is the result, because %s; --last exports version %d.", describeResultCause(run), run.Version)
-	}
-	if exported == run.ResultVersion && exported != run.Version {
-		return fmt.Sprintf("\nIt is the best version. The last, version %d, is clearly worse; --last exports it.", run.Version)
+	if exported == run.ResultVersion && !run.IsResultUndecided && (exported != run.Version || run.IsResultPublic) {
+		return fmt.Sprintf("\nThe result is %s.", describeResult(run))
 	}
 	if run.BestVersion == nil || *run.BestVersion == exported {
 		return ""

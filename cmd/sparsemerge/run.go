@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
@@ -92,15 +93,18 @@ func newRunContinueCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "continue",
 		Short: "Start a new run from the result of a run",
-		Long: "Stop a run unless it has ended, and start a new one from its result: the last version, unless the members\n" +
-			"found that clearly worse or did not confirm it. The new run has the same settings, except those that are given.\n" +
-			"Trainers that run with --follow join it.",
+		Long: "Stop a run unless it has ended, and start a new one from its result. If that is undecided, it starts from the\n" +
+			"newest version that is known to be no worse than the run's start. The new run has the same settings, except\n" +
+			"those that are given. Trainers that run with --follow join it.",
 		Example: "  sparsemerge run continue --rounds 40",
 		Args:    cobra.NoArgs,
 		PreRun:  reduceHeapGrowth,
 	}
 	selector := addRunFlag(command)
 	name := command.Flags().String("name", "", "name of the new run (default: that of the previous run)")
+	version := command.Flags().Uint32("version", 0, "start from this version, if it is still retained")
+	last := command.Flags().Bool("last", false, "start from the last version, even if the members have not accepted it")
+	command.MarkFlagsMutuallyExclusive("version", "last")
 	overrideSettings := addSettingsFlags(command)
 	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
 		previous, err := cluster.FindRun(ctx, *selector)
@@ -118,11 +122,19 @@ func newRunContinueCommand() *cobra.Command {
 		if created != nil && settings == created.Settings && cmp.Or(*name, previous.Name) == created.Name {
 			return printCreatedRun(ctx, command, cluster, created.ID, " in the previous attempt of this command,")
 		}
-		id, version, err := cluster.ContinueRun(ctx, previous.ID, cmp.Or(*name, previous.Name), settings)
+		start := operator.StartChoice{IsLast: *last}
+		if command.Flags().Changed("version") {
+			start.Version = version
+		}
+		id, source, err := cluster.ContinueRun(ctx, previous.ID, start, cmp.Or(*name, previous.Name), settings)
 		if err != nil {
 			return err
 		}
-		return printCreatedRun(ctx, command, cluster, id, fmt.Sprintf(" from version %d of run %s", version, previous.ID))
+		if source.IsUndecided {
+			slog.Warn("the result of the previous run is undecided, so the new run lacks its later training; to keep that, stop the new run and pass --run and --last",
+				"run", previous.ID, "version", source.Version, "last_version", source.LastVersion)
+		}
+		return printCreatedRun(ctx, command, cluster, id, fmt.Sprintf(" from version %d of run %s", source.Version, previous.ID))
 	})
 	return command
 }

@@ -111,8 +111,8 @@ func printRun(output io.Writer, run protocol.RunStatus) {
 		}
 		fmt.Fprintln(output)
 	}
-	if run.ResultVersion != run.Version {
-		fmt.Fprintf(output, "Result\tversion %d, because %s\n", run.ResultVersion, describeResultCause(run))
+	if operator.HasEnded(run) {
+		fmt.Fprintf(output, "Result\t%s\n", describeResult(run))
 	}
 	if merge := run.LastMerge; merge != nil {
 		fmt.Fprintf(output, "Last merge\t%d updates of at most %s, delta %s, scale %.3g, %.2f s\n",

@@ -17,3 +17,8 @@ func (c *Client) WaitForResult(ctx context.Context, run protocol.RunID) (protoco
 		slog.Info("waiting for the members to evaluate the last version", "version", result.LastVersion)
 	}
 }
+
+// GetCandidate returns the earlier version, if any, that this member must evaluate.
+func (c *Client) GetCandidate(ctx context.Context, run protocol.RunID) (protocol.Candidate, error) {
+	return callJSON[protocol.Candidate](ctx, c, newRequest(protocol.RouteCandidate, run), nil)
+}

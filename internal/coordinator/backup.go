@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -14,30 +13,7 @@ import (
 // backupIdleTimeout is how long the blobs of an interrupted backup or export are kept.
 const backupIdleTimeout = 5 * time.Minute
 
-// decidedResultTimeout bounds the delay of a backup from a cluster that cannot write.
-const decidedResultTimeout = 2 * time.Second
-
-// recordDecidedResult makes a result final if it awaits no report. A restore cannot tell whether a member change after
-// the backup preceded the result.
-func (c *coordinator) recordDecidedResult(ctx context.Context) error {
-	var decidedRun *protocol.RunID
-	c.machine.readState(func(state *round.State) {
-		if run := state.GetLastRun(); run != nil && state.IsResultPending(run) {
-			if awaited, _ := run.ListAwaitedVoters(); len(awaited) == 0 {
-				decidedRun = new(run.ID)
-			}
-		}
-	})
-	if decidedRun == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, decidedResultTimeout)
-	defer cancel()
-	return c.recordResult(ctx, *decidedRun)
-}
-
 func (c *coordinator) handleBackup(call *apiCall) (_ any, err error) {
-	_ = c.recordDecidedResult(call.request.Context()) // Full disks must not prevent a backup.
 	var backup protocol.Backup
 	c.machine.readState(func(state *round.State) {
 		backup.Blobs = state.ListBlobs()

@@ -2,8 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,16 +17,12 @@ const (
 	absenceDelay = 3 * time.Second
 	// presenceTimeout bounds the delay of a returning member's view.
 	presenceTimeout = time.Second
-	// A member's stall timeout doubles from the first to the second value during an outage: see docs/protocol.md.
-	initialStallTimeout, maximumStallTimeout = 2 * time.Second, time.Minute
 )
 
 // contactTracker knows, for this replica only, the readiness in each member's recent view requests.
 type contactTracker struct {
 	mutex    sync.Mutex
 	contacts map[contactKey]*contact
-	// quorumTime is that of the last successful quorum probe. reconnectionEnd is when the members are back from the last outage.
-	quorumTime, reconnectionEnd time.Time
 }
 
 // contactKey includes the readiness, so that a member's other commands do not replace what its agent reports.
@@ -82,56 +76,9 @@ func (t *contactTracker) listMembers(cycle time.Duration) (ready, preparing []ui
 	return ready, preparing
 }
 
-// recordQuorum follows each successful quorum probe. After an outage, an agent of release 0.4.0 or on a slow link waits for
-// its whole stall timeout at each silent replica. A starting replica that hasRun assumes the longest outage.
-func (t *contactTracker) recordQuorum(now time.Time, replicaCount int, hasRun bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	outage := min(now.Sub(t.quorumTime), maximumStallTimeout)
-	if t.quorumTime = now; outage <= absenceDelay || !hasRun {
-		return
-	}
-	end := now
-	for stallIndex := range max(1, (replicaCount-1)/2) {
-		end = end.Add(min((outage+initialStallTimeout)<<stallIndex, maximumStallTimeout))
-	}
-	if end.After(t.reconnectionEnd) {
-		t.reconnectionEnd = end
-	}
-}
-
-// isReconnecting reports whether running members may be out of contact because of an outage of this replica.
-func (t *contactTracker) isReconnecting(now time.Time) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return now.Before(t.reconnectionEnd) || now.Sub(t.quorumTime) > absenceDelay
-}
-
-// areMembersReconnecting is false if any replica that has answered has been serving for long enough.
-func areMembersReconnecting(peers []peerResponse) bool {
-	return !slices.ContainsFunc(peers, func(peer peerResponse) bool { return peer.err == nil && !peer.IsReconnecting })
-}
-
 // collectReadiness returns the readiness of each member that is ready or preparing on any replica that answers.
 func (c *coordinator) collectReadiness(ctx context.Context) map[uint32]protocol.Readiness {
-	return mergeReadiness(c.queryPeers(ctx))
-}
-
-// hasAllContacts reports whether every replica that may serve members has answered. That needs the leader's answer,
-// unless all have answered.
-func hasAllContacts(peers []peerResponse) bool {
-	var servingIDs []uint64
-	for _, peer := range peers {
-		servingIDs = append(servingIDs, peer.ServingIDs...)
-	}
-	return !slices.ContainsFunc(peers, func(peer peerResponse) bool {
-		hasAnswered := peer.err == nil || errors.Is(peer.err, errEarlierRelease)
-		return !hasAnswered && (len(servingIDs) == 0 || slices.Contains(servingIDs, peer.id))
-	})
-}
-
-func mergeReadiness(peers []peerResponse) map[uint32]protocol.Readiness {
-	readiness := map[uint32]protocol.Readiness{}
+	peers, readiness := c.queryPeers(ctx), map[uint32]protocol.Readiness{}
 	for _, peer := range peers {
 		for _, member := range peer.Preparing {
 			readiness[member] = protocol.ReadinessPreparing

@@ -57,7 +57,6 @@ type coordinator struct {
 	wasLeader    atomic.Bool
 	members      memberTracker
 	contacts     contactTracker
-	lastPolls    pollTracker
 	uploads      *uploadSlots
 	gate         quorumGate
 	counts       refusalCounts

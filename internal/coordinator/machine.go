@@ -21,14 +21,12 @@ type machine struct {
 	// earlierState holds the state until the log has a command of round.FormatVersion. state is empty meanwhile.
 	earlierState *legacy.State
 	clock        roundClock
-	// finishTime is when this process first saw the last run finished, or zero. Audit timestamps follow another clock.
-	finishTime time.Time
 	// progress notifies when any member's view, the result of a deferred update, or the time of the next tick may have changed.
 	progress    wait.Broadcaster
 	progressKey progressKey
-	// admissions signals that an update was saved, and enrolments that a member enrolled.
-	admissions, enrolments chan struct{}
-	addRevocations         func(protocol.Revocations)
+	// admissions signals that an update was saved, enrolments that a member enrolled, and evaluations that one reported.
+	admissions, enrolments, evaluations chan struct{}
+	addRevocations                      func(protocol.Revocations)
 	// unlistedBlobs is used only by the goroutine that applies commands.
 	unlistedBlobs []digest.Digest
 }
@@ -42,7 +40,8 @@ type progressKey struct {
 func newMachine(addRevocations func(protocol.Revocations)) *machine {
 	return &machine{
 		state: round.NewState(), earlierState: legacy.NewState(),
-		admissions: make(chan struct{}, 1), enrolments: make(chan struct{}, 1), addRevocations: addRevocations,
+		admissions: make(chan struct{}, 1), enrolments: make(chan struct{}, 1), evaluations: make(chan struct{}, 1),
+		addRevocations: addRevocations,
 	}
 }
 
@@ -68,10 +67,13 @@ func (m *machine) ApplyCommand(content []byte) []byte {
 	m.observeChange(command.ChangeMember != nil || command.Invite != nil || command.Withdraw != nil || command.UpdateRun != nil || command.RevokeCertificates != nil ||
 		(command.RecordContacts != nil && len(command.RecordContacts.Absent) > 0))
 	m.mutex.Unlock()
-	if command.Save != nil {
+	switch {
+	case command.Save != nil:
 		sendSignal(m.admissions)
-	} else if command.Enrol != nil {
+	case command.Enrol != nil:
 		sendSignal(m.enrolments)
+	case command.Evaluate != nil:
+		sendSignal(m.evaluations)
 	}
 	return encodeResult(result)
 }
@@ -120,7 +122,7 @@ func (m *machine) RestoreSnapshot(content []byte) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.state, m.earlierState, m.finishTime = state, nil, time.Time{}
+	m.state, m.earlierState = state, nil
 	m.addRevocations(state.Revocations)
 	m.observeChange(true)
 	return nil
@@ -129,11 +131,6 @@ func (m *machine) RestoreSnapshot(content []byte) error {
 func (m *machine) observeChange(membersChanged bool) {
 	run := m.state.GetLastRun()
 	m.clock.observeRound(run, time.Now())
-	if run == nil || run.Ending != protocol.RunFinished {
-		m.finishTime = time.Time{}
-	} else if m.finishTime.IsZero() {
-		m.finishTime = time.Now()
-	}
 	key := progressKey{viewTag: m.state.ComputeViewTag()}
 	if run != nil && run.Round != nil {
 		key.hasSavedUpdates, key.nextExpiry = len(run.Round.Saved) > 0, policy.GetNextEvent(run)
@@ -142,11 +139,6 @@ func (m *machine) observeChange(membersChanged bool) {
 		m.progressKey = key
 		m.progress.NotifySubscribers()
 	}
-}
-
-// estimateFinishAge returns a lower bound of the time since the last run finished. It requires that run to be finished, and m.mutex.
-func (m *machine) estimateFinishAge() time.Duration {
-	return time.Since(m.finishTime)
 }
 
 func (m *machine) wakeWatchers() {

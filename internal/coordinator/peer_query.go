@@ -27,14 +27,6 @@ type peerState struct {
 	// Ready and Preparing list the members that are in contact with the replica.
 	Ready     []uint32 `json:"ready"`
 	Preparing []uint32 `json:"preparing"`
-	// ServingIDs lists, on the leader only, the replicas that it reaches. No other one can serve members.
-	ServingIDs []uint64 `json:"serving_ids,omitempty"`
-	// IsReconnecting is the result of contactTracker.isReconnecting.
-	IsReconnecting bool `json:"is_reconnecting,omitempty"`
-	// LastPolls has each member's last long poll of the replica, while a result is pending.
-	LastPolls map[uint32]lastPoll `json:"last_polls,omitempty"`
-	// Uptime is the time that LastPolls covers.
-	Uptime time.Duration `json:"uptime_nanoseconds,omitempty"`
 }
 
 // peerResponse is one replica's peerState, or the reason for its absence.
@@ -46,27 +38,14 @@ type peerResponse struct {
 
 func (c *coordinator) getPeerState() peerState {
 	var cycle time.Duration
-	var isResultPending bool
 	c.machine.readState(func(state *round.State) {
 		run := state.GetLastRun()
 		if run != nil && run.Round != nil {
 			cycle = run.Round.Reservations.Until
 		}
-		isResultPending = run != nil && state.IsResultPending(run)
 	})
 	ready, preparing := c.contacts.listMembers(cycle)
-	state := peerState{FormatVersion: round.FormatVersion, Ready: ready, Preparing: preparing, IsReconnecting: c.contacts.isReconnecting(time.Now())}
-	if isResultPending {
-		state.LastPolls, state.Uptime = c.lastPolls.listPolls(time.Now()), time.Since(processStartTime)
-	}
-	if status := c.node.GetStatus(); status.Leader == status.ID {
-		for _, voter := range status.Voters {
-			if voter.Reachable {
-				state.ServingIDs = append(state.ServingIDs, voter.ID)
-			}
-		}
-	}
-	return state
+	return peerState{FormatVersion: round.FormatVersion, Ready: ready, Preparing: preparing}
 }
 
 // queryPeers returns one response for each replica, including this one and a learner.

@@ -2,29 +2,60 @@ package coordinator
 
 import (
 	"context"
-	"maps"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
+	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
 
 const (
-	// minimumEvaluationTimeout bounds the wait for running trainers if the run's deadline is shorter, and always for those
-	// that have skipped evaluation. Their readiness is the same whether they evaluate or only wait for the next run.
+	// minimumEvaluationTimeout bounds the wait for running trainers if the run's deadline is shorter, or they have never reported.
 	minimumEvaluationTimeout = time.Minute
-	// evaluatorAbsenceDelay is how long an awaited trainer may be idle. It outlasts a restart of its agent.
+	// evaluatorAbsenceDelay is how long a voter that evaluates may have no trainer. It outlasts a failover or a restart.
 	evaluatorAbsenceDelay  = 15 * time.Second
 	evaluationPollInterval = 200 * time.Millisecond
 )
 
-// newResultHandler records a result at its first request, so that every evaluation until then counts. The recording
-// outlasts the request, so that a repeated request does not restart its timeouts. It serves all callers, and so does
-// not depend on the first one's key.
+// recordSelection is the leader's task that commits what the members' reports support.
+func (c *coordinator) recordSelection(ctx context.Context) error {
+	var command *round.Command
+	c.machine.readState(func(state *round.State) {
+		if run := state.GetLastRun(); run != nil && !run.HasResult() {
+			planned := &round.Command{RecordSelection: policy.PlanSelection(run)}
+			if _, changesState := state.PreviewCommand(planned); changesState {
+				command = planned
+			}
+		}
+	})
+	if command == nil {
+		return nil
+	}
+	_, err := c.executeCommand(ctx, command)
+	return err
+}
+
+func (c *coordinator) handleCandidate(call *apiCall) (any, error) {
+	id, err := call.parseRun()
+	if err != nil {
+		return nil, err
+	}
+	var candidate protocol.Candidate
+	err = c.machine.readRun(id, func(run *round.Run) error {
+		if version, isMissing := run.GetComparison().FindMissingVersion(call.member, run.Ending != ""); isMissing && !run.HasResult() {
+			candidate.Version = &version
+		}
+		return nil
+	})
+	return candidate, err
+}
+
+// newResultHandler starts the timeouts of a pending result at its first request. The wait outlasts the request, so that a
+// repeated one does not restart them. It serves all callers, and so does not depend on the first one's key.
 func (c *coordinator) newResultHandler() handler {
-	var recordings singleflight.Group
+	var waits singleflight.Group
 	return func(call *apiCall) (any, error) {
 		id, err := call.parseRun()
 		if err != nil {
@@ -35,11 +66,8 @@ func (c *coordinator) newResultHandler() handler {
 		}
 		ctx, cancel := context.WithTimeout(call.request.Context(), viewTimeout)
 		defer cancel()
-		if err := c.recordAbstention(ctx, id, call.member); err != nil {
-			return nil, err
-		}
 		select {
-		case outcome := <-recordings.DoChan(id.String(), func() (any, error) { return nil, c.recordResult(context.Background(), id) }):
+		case outcome := <-waits.DoChan(id.String(), func() (any, error) { return nil, c.waitForResult(context.Background(), id) }):
 			if outcome.Err != nil {
 				return nil, outcome.Err
 			}
@@ -47,14 +75,6 @@ func (c *coordinator) newResultHandler() handler {
 		}
 		return c.readResult(id)
 	}
-}
-
-// recordAbstention does nothing for the operator, whose member is 0.
-func (c *coordinator) recordAbstention(ctx context.Context, id protocol.RunID, member uint32) (err error) {
-	if member != 0 {
-		_, err = c.executeCommand(ctx, &round.Command{RecordAbstention: &round.RecordAbstention{Run: id, Member: member}})
-	}
-	return err
 }
 
 func (c *coordinator) readResult(id protocol.RunID) (result protocol.RunResult, err error) {
@@ -68,104 +88,57 @@ func (c *coordinator) readResult(id protocol.RunID) (result protocol.RunResult, 
 	return result, err
 }
 
-// recordResult is the only way in which the result of a finished run becomes final. It first waits for the trainers to
-// evaluate the last version. It fails if this replica has no quorum, and therefore does not know who is in contact.
-func (c *coordinator) recordResult(ctx context.Context, id protocol.RunID) error {
+// waitForResult returns once the result is not pending, and records it as undecided if no further vote is expected. It
+// fails if this replica has no quorum, and therefore does not know who is in contact.
+func (c *coordinator) waitForResult(ctx context.Context, id protocol.RunID) error {
 	var wait evaluationWait
 	for lastPoll := time.Now(); ; time.Sleep(evaluationPollInterval) {
-		peers := c.queryPeers(ctx)
-		readiness := mergeReadiness(peers)
+		readiness := c.collectReadiness(ctx)
 		if err := c.waitForBarrier(ctx); err != nil {
 			return err
 		}
-		command, interval := round.RecordResult{Run: id}, time.Since(lastPoll)
-		if lastPoll = time.Now(); areMembersReconnecting(peers) { // No timeout of the wait runs meanwhile.
-			interval = 0
-		}
-		var isPending, isOver bool
+		var isPending bool
+		var undecided *protocol.RunResult
 		c.machine.readState(func(state *round.State) {
 			run, _ := state.FindRun(id) // Runs are never deleted.
-			if isPending = state.IsResultPending(run); !isPending {
-				return
-			}
-			if wait.deadlines == nil || wait.version != run.GetVersion() {
-				wait = newEvaluationWait(run.GetVersion(), run.GetDeadline())
-			}
-			awaited, requiredCount := run.ListAwaitedVoters()
-			wait.removeNonEvaluators(awaited, run.HasSkippedEvaluation)
-			wait.addSilentMembers(readiness, awaited, mergeLastPolls(peers), max(c.machine.estimateFinishAge(), getShortestUptime(peers)))
-			if !hasAllContacts(peers) { // An awaited member may be evaluating, in contact with a replica that has not answered.
-				for member := range awaited {
-					readiness[member] = protocol.ReadinessPreparing
-				}
-			}
-			if isOver = wait.addPoll(interval, readiness, awaited, requiredCount); isOver {
-				command.RunResult = run.GetResult()
+			if isPending = state.IsResultPending(run); isPending && wait.addPoll(time.Since(lastPoll), run, readiness) && policy.PlanSelection(run).Result == nil {
+				undecided = new(run.GetResult())
 			}
 		})
-		if !isPending {
+		if lastPoll = time.Now(); !isPending {
 			return nil
 		}
-		if isOver {
-			if _, err := c.executeCommand(ctx, &round.Command{RecordResult: &command}); err != nil {
+		if undecided != nil {
+			if _, err := c.executeCommand(ctx, &round.Command{RecordSelection: &round.RecordSelection{Run: id, Result: undecided}}); err != nil {
 				return err
 			}
-			return c.waitForBarrier(ctx) // A follower gets the answer before it applies the command.
 		}
 	}
 }
 
-// evaluationWait decides how long the reports of version are awaited. Its times are those that this replica has observed.
+// evaluationWait decides how long the votes on a finished run are awaited. Its times are those that this replica has observed.
 type evaluationWait struct {
-	version          uint32
-	elapsed, timeout time.Duration
-	// deadlines has the elapsed time until which each member that was in contact is awaited.
-	deadlines map[uint32]time.Duration
+	elapsed time.Duration
+	// lastAttached has the elapsed time at which each voter's trainer was last attached.
+	lastAttached map[uint32]time.Duration
 }
 
-func newEvaluationWait(version uint32, roundDeadline time.Duration) evaluationWait {
-	return evaluationWait{version: version, timeout: max(minimumEvaluationTimeout, roundDeadline), deadlines: map[uint32]time.Duration{}}
-}
-
-// removeNonEvaluators deletes the members that have skipped evaluation from awaited after minimumEvaluationTimeout.
-func (w *evaluationWait) removeNonEvaluators(awaited map[uint32]bool, hasSkippedEvaluation func(member uint32) bool) {
-	if w.elapsed >= minimumEvaluationTimeout {
-		maps.DeleteFunc(awaited, func(member uint32, _ bool) bool { return hasSkippedEvaluation(member) })
+// addPoll takes the time since the last poll and the members with a trainer, and returns whether the wait is over.
+func (w *evaluationWait) addPoll(interval time.Duration, run *round.Run, readiness map[uint32]protocol.Readiness) (isOver bool) {
+	if w.elapsed += min(interval, absenceDelay/2); w.lastAttached == nil { // A longer interval is a pause of this process.
+		w.lastAttached = map[uint32]time.Duration{}
 	}
-}
-
-// addSilentMembers gives each awaited member that is out of contact the readiness of its last poll, because silence does
-// not show that a trainer has stopped. That readiness expires after the timeout. If no replica has a poll of an evaluator,
-// they have lost it, and it counts as preparing unknownAge ago.
-func (w *evaluationWait) addSilentMembers(readiness map[uint32]protocol.Readiness, awaited map[uint32]bool, polls map[uint32]lastPoll, unknownAge time.Duration) {
-	for member, isEvaluator := range awaited {
-		poll, isKnown := polls[member]
-		if !isKnown {
-			poll = lastPoll{Readiness: protocol.ReadinessPreparing, Age: unknownAge}
+	isOver, reports := true, run.GetComparison()
+	for member, report := range reports.Reports {
+		current, isAttached := readiness[member]
+		delay := evaluatorAbsenceDelay
+		if report.Scores == nil { // It may never evaluate, and a client without a readiness is always ready.
+			isAttached, delay = current == protocol.ReadinessPreparing && w.elapsed < minimumEvaluationTimeout, absenceDelay
 		}
-		isActive := (isKnown || isEvaluator) && poll.Readiness != protocol.ReadinessIdle
-		if _, isInContact := readiness[member]; !isInContact && isActive && poll.Age < viewTimeout+w.timeout {
-			readiness[member] = poll.Readiness
+		if isAttached {
+			w.lastAttached[member] = w.elapsed
 		}
+		isOver = isOver && (reports.HasVoted(member, run.GetVersion()) || w.elapsed >= w.lastAttached[member]+delay)
 	}
-}
-
-// addPoll takes the results of round.Run.ListAwaitedVoters, and returns whether the wait is over.
-func (w *evaluationWait) addPoll(interval time.Duration, readiness map[uint32]protocol.Readiness, awaited map[uint32]bool, requiredCount int) bool {
-	w.elapsed += min(interval, absenceDelay/2) // A longer interval is a pause of this process.
-	expectedCount := 0
-	for member, isEvaluator := range awaited {
-		initialDeadline := absenceDelay // A restarted replica has lost its contacts.
-		if isEvaluator {
-			initialDeadline = evaluatorAbsenceDelay
-		}
-		// A client that reports no readiness counts as ready even if it has no trainer.
-		if current, isInContact := readiness[member]; current == protocol.ReadinessPreparing || (isInContact && isEvaluator) {
-			w.deadlines[member] = w.elapsed + evaluatorAbsenceDelay
-		}
-		if w.elapsed < max(initialDeadline, w.deadlines[member]) {
-			expectedCount++
-		}
-	}
-	return expectedCount < max(1, requiredCount) || w.elapsed >= w.timeout
+	return isOver || w.elapsed >= max(minimumEvaluationTimeout, run.GetDeadline())
 }

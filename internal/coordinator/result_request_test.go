@@ -39,28 +39,3 @@ func TestRevocationOfTheFirstRequesterFailsNoOtherRequestForTheResult(t *testing
 	require.NoError(t, evaluator.ReportEvaluation(ctx, f.run, protocol.Evaluation{Version: 1, Loss: 2, BaseLoss: 3}))
 	require.NoError(t, <-errs)
 }
-
-func TestResultAwaitsASilentMemberWhoseLastPollWasPreparing(t *testing.T) {
-	f := startRun(t, 1, func(settings *protocol.RunSettings) { settings.Rounds = 1 })
-	member, operator := f.members[0], f.cluster.Operator.Client
-	f.submitUpdate(member.Client, f.signUpdate(member.key, f.createHeader(member, 1), 10, 1), protocol.OutcomeSaved)
-	for tag := "unknown"; ; {
-		view, err := member.PollView(f.getContext(), tag, protocol.ReadinessPreparing)
-		require.NoError(t, err)
-		if tag = view.Tag; view.RunState == protocol.RunFinished {
-			break
-		}
-	}
-	_, err := member.PollView(f.getContext(), "", protocol.ReadinessIdle) // The search for a replica sends this request.
-	require.NoError(t, err)
-
-	// The contact ends 2 s after the last poll, and an idle member is awaited for 15 s more.
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	_, err = operator.WaitForResult(ctx, f.run)
-	require.Error(t, err)
-	require.NoError(t, member.ReportEvaluation(f.getContext(), f.run, protocol.Evaluation{Version: 1, Loss: 9, BaseLoss: 3}))
-	result, err := operator.WaitForResult(f.getContext(), f.run)
-	require.NoError(t, err)
-	require.Equal(t, protocol.RunResult{Version: 0, LastVersion: 1}, result)
-}

@@ -51,6 +51,7 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteSubmitUpdate, access{roles: member.roles, skipsBarrier: true}, c.handleUpdate)
 	handle(protocol.RouteRotateKey, member, c.handleRotateKey)
 	handle(protocol.RouteEvaluation, member, c.handleEvaluation)
+	handle(protocol.RouteCandidate, member, c.handleCandidate)
 	handle(protocol.RouteStateLoss, member, c.handleStateLoss)
 	handle(protocol.RouteStateMark, member, c.handleStateMark)
 	handle(protocol.RouteWithdraw, member, c.handleWithdraw)

@@ -73,32 +73,14 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 		CoordinateMap: specification.CoordinateMap.Digest, CoordinateMapSize: specification.CoordinateMap.Size,
 	}
 	debug.FreeOSMemory() // The weights cache is about to allocate as much as values took.
-	if err := c.recordLastResult(ctx, request.Run); err != nil {
+	if err := c.waitForLastResult(ctx, request.Run); err != nil {
 		return nil, err
 	}
-	create.SourceManifest = c.findSourceManifest(ctx, manifest)
 	return c.executeOperatorCommand(call, &round.Command{CreateRun: create, KeyEpoch: keyEpoch}, append(blobs, signed)...)
 }
 
-// findSourceManifest returns the manifest of the newest run's result if initial has its weights, and otherwise zero. An
-// unreadable manifest must not prevent a new run.
-func (c *coordinator) findSourceManifest(ctx context.Context, initial protocol.Manifest) digest.Digest {
-	var previous protocol.RunID
-	var version uint32
-	c.machine.readState(func(state *round.State) {
-		if run := state.GetLastRun(); run != nil {
-			previous, version = run.ID, run.GetResult().Version
-		}
-	})
-	result, name, err := c.GetManifest(ctx, previous, version)
-	if err != nil || result.Weights != initial.Weights || result.Specification != initial.Specification {
-		return digest.Digest{}
-	}
-	return name
-}
-
-// recordLastResult makes the result of the newest run final, because the creation of next ends its evaluations.
-func (c *coordinator) recordLastResult(ctx context.Context, next protocol.RunID) error {
+// waitForLastResult waits for the result of the newest run, because the creation of next ends its evaluations.
+func (c *coordinator) waitForLastResult(ctx context.Context, next protocol.RunID) error {
 	var pending protocol.RunID
 	c.machine.readState(func(state *round.State) {
 		if run := state.GetLastRun(); run != nil && run.ID != next && state.IsResultPending(run) {
@@ -108,7 +90,7 @@ func (c *coordinator) recordLastResult(ctx context.Context, next protocol.RunID)
 	if pending.IsZero() {
 		return nil
 	}
-	return c.recordResult(ctx, pending)
+	return c.waitForResult(ctx, pending)
 }
 
 // readSpecification returns a validated specification.

@@ -46,6 +46,7 @@ func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
 		{name: "record contacts", isLeaderOnly: true, step: contacts.recordContacts},
 		{name: "advance round", isLeaderOnly: true, step: publisher.advanceRound, followsProgress: true, events: c.machine.admissions},
 		{name: "screen members", isLeaderOnly: true, step: (&screener{coordinator: c}).screenMembers, followsProgress: true},
+		{name: "record selection", isLeaderOnly: true, step: c.recordSelection, followsProgress: true, events: c.machine.evaluations},
 		{name: "upgrade state", isLeaderOnly: true, step: c.upgradeState, followsProgress: true},
 		{name: "revoke retired replicas", isLeaderOnly: true, step: c.revokeRetiredReplicas, followsProgress: true},
 		{name: "archive audit log", isLeaderOnly: true, step: c.archiveAudit},
@@ -96,11 +97,6 @@ func (c *coordinator) runTask(ctx context.Context, work task) {
 func (c *coordinator) probeQuorum(ctx context.Context) error {
 	err := c.waitForReadIndex(ctx, barrierTimeout)
 	isConnected, isLeader := err == nil, c.node.IsLeader()
-	if isConnected {
-		var hasRun bool
-		c.machine.readState(func(state *round.State) { hasRun = state.GetLastRun() != nil })
-		c.contacts.recordQuorum(time.Now(), len(c.node.GetStatus().Voters), hasRun)
-	}
 	wasConnected, wasLeader := c.isConnected.Swap(isConnected), c.wasLeader.Swap(isLeader)
 	if isConnected != wasConnected || isLeader != wasLeader {
 		c.machine.wakeWatchers()

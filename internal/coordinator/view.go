@@ -41,10 +41,6 @@ func (c *coordinator) handleView(call *apiCall) (any, error) {
 			}
 		}
 		defer c.contacts.beginView(contactKey{member: call.member, readiness: readiness})()
-		// A request without a tag can be a probe or another command, and a canceled one can be older than the last one.
-		if knownTag != "" && call.request.Context().Err() == nil {
-			c.lastPolls.recordPoll(call.member, readiness, time.Now())
-		}
 		c.recordContact(call.request.Context(), call.member, readiness.IsReady())
 	}
 	timeout := time.After(viewTimeout)

@@ -85,8 +85,7 @@ func (a *agent) sendEvaluation(ctx context.Context, request EvaluationRequest, n
 	return a.cluster.ReportEvaluation(ctx, request.Run, request.Evaluation)
 }
 
-// waitForEvaluations precedes a request for a result, which the cluster may take for an abstention. It fails once after a
-// report was canceled or met a hold, so that the trainer can check its contracts and submit the loss again.
+// waitForEvaluations returns once no evaluation is being delivered.
 func (a *agent) waitForEvaluations(ctx context.Context) error {
 	for changed := a.readinessChanges.GetChannel(); a.pendingEvaluationCount.Load() > 0; changed = a.readinessChanges.GetChannel() {
 		select {
@@ -94,6 +93,15 @@ func (a *agent) waitForEvaluations(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+	return nil
+}
+
+// checkDelivery precedes a request for a result. It fails once after a report was canceled or met a hold, so that the
+// trainer can check its contracts and submit the loss again.
+func (a *agent) checkDelivery(ctx context.Context) error {
+	if err := a.waitForEvaluations(ctx); err != nil {
+		return err
 	}
 	if a.isEvaluationCanceled.Swap(false) {
 		a.trainer.recordRunRequest() // The result waits for the trainer until it repeats this request.

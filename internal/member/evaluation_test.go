@@ -137,7 +137,7 @@ func TestOnlyANewRestrictionCancelsALossWhileADiscardIsDue(t *testing.T) {
 			require.NoError(t, os.Chtimes(filepath.Join(f.directory, discardRequestFileName), time.Time{}, time.Unix(1, 0)))
 			f.submitLoss()
 			f.writeFile(test.fileName, test.content)
-			require.Equal(t, test.expected == nil, f.waitForEvaluations(t.Context()) != nil, name)
+			require.Equal(t, test.expected == nil, f.checkDelivery(t.Context()) != nil, name)
 			require.Equal(t, test.expected, f.requestNames, name)
 		})
 	}

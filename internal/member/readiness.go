@@ -207,13 +207,12 @@ func (a *agent) pollView(ctx context.Context, tag string) (client.View, error) {
 	}
 }
 
-// announceStop replaces the readiness of the last long poll, which the cluster would retain for a silent member.
+// announceStop publishes the member's decision on the run, because a refused trainer stops its agent at once.
 func (a *agent) announceStop(ctx context.Context) {
 	if a.view.Load() == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopAnnouncementTimeout)
 	defer cancel()
-	_ = a.publishDecision(ctx)                                        // A refused trainer stops its agent at once.
-	_, _ = a.cluster.PollView(ctx, "stopped", protocol.ReadinessIdle) // No view has this tag, so the answer is immediate.
+	_ = a.publishDecision(ctx)
 }

@@ -22,6 +22,8 @@ const (
 )
 
 const (
+	// lastParameter requests the last version in place of the best one if the result is undecided.
+	lastParameter  = "last_if_undecided"
 	resultFileName = "result.f32"
 	// The trainer renames this directory: see python/sparsemerge/training/result_directory.py.
 	stagedAdapterName = "adapter.new"
@@ -40,7 +42,7 @@ func (c *TrainerClient) GetResult(ctx context.Context, run protocol.RunID) (resu
 	return result, err
 }
 
-// adapterResult is a result as an ordinary PEFT adapter. AdapterPath is empty if the trainer has that version already.
+// adapterResult is a result as an ordinary PEFT adapter. AdapterPath is empty if it is undecided, or the trainer has it.
 type adapterResult struct {
 	protocol.RunResult
 	AdapterPath string `json:"adapter_path"`
@@ -51,6 +53,9 @@ func (a *agent) handleResult(request *http.Request) (any, error) {
 	run, selected, isCurrentRun, err := a.waitForResult(request)
 	if err != nil {
 		return nil, err
+	}
+	if selected.IsUndecided && request.URL.Query().Has(lastParameter) {
+		selected.Version = selected.LastVersion
 	}
 	if task := a.finishedTask.Load(); isCurrentRun && task != nil && task.Run == run && task.Version == selected.Version {
 		return Result{RunResult: selected}, nil
@@ -66,7 +71,7 @@ func (a *agent) handleResult(request *http.Request) (any, error) {
 // handleAdapter serves a trainer that has no model of the run.
 func (a *agent) handleAdapter(request *http.Request) (any, error) {
 	run, selected, _, err := a.waitForResult(request)
-	if err != nil || request.URL.Query().Get("held_version") == strconv.FormatUint(uint64(selected.Version), 10) {
+	if err != nil || selected.IsUndecided || request.URL.Query().Get("held_version") == strconv.FormatUint(uint64(selected.Version), 10) {
 		return adapterResult{RunResult: selected}, err
 	}
 	version, err := a.downloadResult(request.Context(), run, selected)
@@ -86,10 +91,10 @@ func (a *agent) handleAdapter(request *http.Request) (any, error) {
 // waitForResult returns the result of the request's run, and whether that run is still the cluster's newest.
 func (a *agent) waitForResult(request *http.Request) (run protocol.RunID, selected protocol.RunResult, isCurrentRun bool, err error) {
 	a.trainer.resetReadiness()
-	if err := run.UnmarshalText([]byte(request.URL.Query().Get("run_id"))); err != nil {
-		return run, selected, false, protocol.NewRefusal(protocol.CodeMalformed, "run_id: %v", err)
+	if run, err = parseRunID(request); err != nil {
+		return run, selected, false, err
 	}
-	if err := a.waitForEvaluations(request.Context()); err != nil {
+	if err := a.checkDelivery(request.Context()); err != nil {
 		return run, selected, false, err
 	}
 	if selected, err = a.cluster.WaitForResult(request.Context(), run); err != nil {
@@ -100,6 +105,13 @@ func (a *agent) waitForResult(request *http.Request) (run protocol.RunID, select
 		return run, selected, false, err
 	}
 	return run, selected, view.Run == run, checkResult(run, selected, view.View)
+}
+
+func parseRunID(request *http.Request) (run protocol.RunID, err error) {
+	if err := run.UnmarshalText([]byte(request.URL.Query().Get("run_id"))); err != nil {
+		return run, protocol.NewRefusal(protocol.CodeMalformed, "run_id: %v", err)
+	}
+	return run, nil
 }
 
 // checkResult takes a view that was requested after selected. Both reads are linearizable, so the view is not the older one.
@@ -125,18 +137,23 @@ func convertMissingRun(run protocol.RunID, err error) error {
 // downloadResult returns the verified result without its coordinate map.
 func (a *agent) downloadResult(ctx context.Context, run protocol.RunID, selected protocol.RunResult) (adapter.Version, error) {
 	a.logger.Warn("downloading the run's result", "version", selected.Version, "last_version", selected.LastVersion)
+	return a.downloadEarlierVersion(ctx, run, selected.Version)
+}
+
+// downloadEarlierVersion leaves the held version unchanged.
+func (a *agent) downloadEarlierVersion(ctx context.Context, run protocol.RunID, version uint32) (adapter.Version, error) {
 	specification, _, err := a.cluster.GetSpecification(ctx, run)
 	if err != nil {
 		return adapter.Version{}, err
 	}
-	best, err := model.NewModel(run, specification.ParameterCount)
+	earlier, err := model.NewModel(run, specification.ParameterCount)
 	if err != nil {
 		return adapter.Version{}, err
 	}
-	if err := best.SynchronizeVersion(ctx, a.cluster, selected.Version); err != nil {
-		return adapter.Version{}, fmt.Errorf("download version %d: %w", selected.Version, err)
+	if err := earlier.SynchronizeVersion(ctx, a.cluster, version); err != nil {
+		return adapter.Version{}, fmt.Errorf("download version %d: %w", version, err)
 	}
-	return adapter.Version{Specification: specification, Values: best.Values}, nil
+	return adapter.Version{Specification: specification, Values: earlier.Values}, nil
 }
 
 func (a *agent) readCoordinateMap(ctx context.Context, run protocol.RunID, specification protocol.Specification) ([]byte, error) {

@@ -35,6 +35,15 @@ func (m *testMember) getJSON(path string, output any) error {
 	return errors.Join(json.NewDecoder(response.Body).Decode(output), response.Body.Close())
 }
 
+// acceptLastVersion takes the finished task, and reports that its version is better than the start.
+func (m *testMember) acceptLastVersion() {
+	task := m.waitForTask()
+	require.Equal(m.t, member.TaskFinished, task.State)
+	for _, evaluation := range []protocol.Evaluation{{Loss: 3, BaseLoss: 3}, {Version: task.Version, Loss: 2, BaseLoss: 3}} {
+		require.NoError(m.t, m.trainer.SubmitEvaluation(m.t.Context(), member.EvaluationRequest{Run: task.Run, Evaluation: evaluation}))
+	}
+}
+
 func TestResultRefersOnlyToAFinishedTaskOfItsVersion(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
@@ -50,9 +59,13 @@ func TestResultRefersOnlyToAFinishedTaskOfItsVersion(t *testing.T) {
 	result, err := m.trainer.GetResult(t.Context(), cluster.run)
 	require.NoError(t, err)
 	require.NotEmpty(t, result.VersionPath, "the trainer has had no finished task")
-	require.Equal(t, m.getManifest(2).Weights, weights.ComputeDigest(m.getPartitioning(), readVector(t, result.VersionPath)))
+	require.True(t, result.IsUndecided)
+	require.Equal(t, m.getManifest(0).Weights, weights.ComputeDigest(m.getPartitioning(), readVector(t, result.VersionPath)))
+	var staged map[string]any
+	require.NoError(t, m.getJSON("/v1/adapter?run_id="+cluster.run.String(), &staged))
+	require.Empty(t, staged["adapter_path"], "an undecided result replaces no adapter")
 
-	require.Equal(t, member.TaskFinished, m.waitForTask().State)
+	m.acceptLastVersion()
 	result, err = m.trainer.GetResult(t.Context(), cluster.run)
 	require.NoError(t, err)
 	require.Equal(t, member.Result{RunResult: protocol.RunResult{Version: 2, LastVersion: 2}}, result)
@@ -130,7 +143,7 @@ func TestRequestForAnEarlierAdapterDoesNotMakeTheTrainerReady(t *testing.T) {
 	m.startAgent()
 	m.trainRounds(1)
 	firstRun := cluster.run
-	require.Equal(t, member.TaskFinished, m.waitForTask().State)
+	m.acceptLastVersion()
 	_, err := m.trainer.GetResult(t.Context(), firstRun)
 	require.NoError(t, err)
 	cluster.createRun(nil)
@@ -215,7 +228,7 @@ func TestSignalsDoNotInterruptTheStopOfASupervisedAgent(t *testing.T) {
 	cluster.createRun(func(*protocol.RunSettings) {})
 	m.startAgent()
 	m.waitForTask()
-	proxy.dropConnections() // The announcement of the stop then lasts until its timeout.
+	proxy.dropConnections()
 	require.NoError(t, m.agent.SendSignal(syscall.SIGINT))
 	waitUntil(t, "the agent has exited", func() bool {
 		return errors.Join(m.agent.SendSignal(syscall.SIGTERM), m.agent.SendSignal(syscall.SIGHUP)) != nil && !m.agent.IsRunning()

@@ -164,6 +164,7 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 	})
 	handle(routeResult, a.handleResult)
 	handle(routeAdapter, a.handleAdapter)
+	handle(routeCandidate, a.handleCandidate)
 	for _, route := range []protocol.Route{routeStart, routeVersion} {
 		handlePoll(route, func(request *http.Request, _ string) (any, bool, error) {
 			start, err := a.waitForStartPoint(request, route == routeStart)

@@ -64,7 +64,7 @@ func (o *Operator) FindUnconfirmedContinuation(ctx context.Context, selected pro
 	}
 	// The remedy for a paused or damaged run is another continuation.
 	needsRemedy := run.State == protocol.RunPaused || run.LossRegression != nil
-	if hasEnded(run) || run.State == protocol.RunStopping || needsRemedy || selected != run.ID {
+	if HasEnded(run) || run.State == protocol.RunStopping || needsRemedy || selected != run.ID {
 		return nil, nil
 	}
 	return &run, nil

@@ -101,20 +101,35 @@ func (o *Operator) WaitForLastResult(ctx context.Context) {
 	_, _ = o.Client.WaitForResult(ctx, run.ID)
 }
 
-// ContinueRun finishes previous unless it has ended, and starts a run whose version 0 is exactly its result.
-func (o *Operator) ContinueRun(ctx context.Context, previous protocol.RunID, name string, settings protocol.RunSettings) (id protocol.RunID, version uint32, err error) {
+// StartChoice names the version from which a run continues. If it is zero, that is the version of the result.
+type StartChoice struct {
+	Version *uint32
+	IsLast  bool
+}
+
+// ContinueRun finishes previous unless it has ended, and starts a run whose version 0 is exactly the returned source.Version.
+// source.IsUndecided is true if that is the fallback of an undecided result.
+func (o *Operator) ContinueRun(ctx context.Context, previous protocol.RunID, start StartChoice, name string, settings protocol.RunSettings) (id protocol.RunID, source protocol.RunResult, err error) {
 	if err := o.checkContinuation(ctx, previous, name); err != nil { // Stopping a run cannot be undone.
-		return id, 0, err
+		return id, source, err
+	}
+	if start.Version != nil {
+		if _, err := o.Client.GetPlan(ctx, previous, *start.Version, nil); err != nil {
+			return id, source, err
+		}
 	}
 	o.RecordContinuation(previous)
 	if err := o.Client.ControlRun(ctx, previous, protocol.ActionStop); err != nil {
-		return id, 0, err
+		return id, source, err
 	}
-	if id, version, err = o.createRunFromResult(ctx, previous, name, settings); err != nil {
+	if source, err = o.selectSource(ctx, previous, start); err == nil {
+		id, err = o.createRunFromVersion(ctx, previous, source.Version, name, settings)
+	}
+	if err != nil {
 		// Without --run, a repetition would stop the new run if that was created.
-		return id, 0, fmt.Errorf("%w; run %s is stopped, so repeat the command with --run %[2]s", err, previous)
+		return id, source, fmt.Errorf("%w; run %s is stopped, so repeat the command with --run %[2]s", err, previous)
 	}
-	return id, version, nil
+	return id, source, nil
 }
 
 // checkContinuation returns the refusal that the cluster would give after the stop of previous, and changes no run.
@@ -127,7 +142,7 @@ func (o *Operator) checkContinuation(ctx context.Context, previous protocol.RunI
 	if err != nil {
 		return err
 	}
-	if newest.ID != previous && !hasEnded(newest) {
+	if newest.ID != previous && !HasEnded(newest) {
 		return protocol.NewRefusal(protocol.CodeConflict, "the newer run %q (%s) is %s; stop it with `sparsemerge run stop` first", newest.Name, newest.ID, newest.State)
 	}
 	// An update without a change needs the same state format as the creation of a run. Only an upgraded replica refuses it.
@@ -141,28 +156,35 @@ func (o *Operator) checkContinuation(ctx context.Context, previous protocol.RunI
 	return err
 }
 
-func hasEnded(run protocol.RunStatus) bool {
+// HasEnded reports whether run has finished or was restored.
+func HasEnded(run protocol.RunStatus) bool {
 	return run.State == protocol.RunFinished || run.State == protocol.RunRestored
 }
 
-func (o *Operator) createRunFromResult(ctx context.Context, previous protocol.RunID, name string, settings protocol.RunSettings) (id protocol.RunID, version uint32, err error) {
+func (o *Operator) selectSource(ctx context.Context, previous protocol.RunID, start StartChoice) (protocol.RunResult, error) {
 	if _, err := o.WaitForRun(ctx, previous); err != nil {
-		return id, 0, err
+		return protocol.RunResult{}, err
 	}
-	result, err := o.Client.WaitForResult(ctx, previous)
-	if err != nil {
-		return id, 0, err
+	source, err := o.Client.WaitForResult(ctx, previous)
+	if start.IsLast {
+		start.Version = &source.LastVersion
 	}
+	if start.Version != nil {
+		source = protocol.RunResult{Version: *start.Version, LastVersion: source.LastVersion}
+	}
+	return source, err
+}
+
+func (o *Operator) createRunFromVersion(ctx context.Context, previous protocol.RunID, version uint32, name string, settings protocol.RunSettings) (protocol.RunID, error) {
 	source, err := o.openRun(ctx, previous)
 	if err != nil {
-		return id, 0, err
+		return protocol.RunID{}, err
 	}
-	initial, err := source.downloadVersion(ctx, result.Version)
+	initial, err := source.downloadVersion(ctx, version)
 	if err != nil {
-		return id, 0, err
+		return protocol.RunID{}, err
 	}
-	id, err = o.CreateRun(ctx, name, settings, initial.Specification, initial.Values, initial.CoordinateMap)
-	return id, result.Version, err
+	return o.CreateRun(ctx, name, settings, initial.Specification, initial.Values, initial.CoordinateMap)
 }
 
 func stageBlob(content []byte) client.StagedBlob {

@@ -28,10 +28,12 @@ from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import keep_quantized_layers_differentiable
 from sparsemerge.training.precision import MasterWeights, check_precision
 from sparsemerge.training.processes import run_on_main
+from sparsemerge.training.result_directory import log_result
 from sparsemerge.training.rounds import Round, RoundLoop
 from sparsemerge.training.settings import TrainerSettings
 from sparsemerge.training.shared_agent import ContractMonitor, SharedAgent
 from sparsemerge.training.validation import check_initialization, check_model, check_private_tensors, watch_labels
+from sparsemerge.training.version_evaluation import VersionEvaluator
 
 if TYPE_CHECKING:  # Importing Opacus takes a second and configures logging.
     from sparsemerge.training.private_training import PrivateTraining
@@ -54,8 +56,8 @@ class Member:
         losses: The held-out loss of each version that the last iterate_rounds has evaluated.
         coordinate_map: The map of that run, if it has one.
         final_task: The agent's description of the last version, once iterate_rounds has finished.
-        result_version: The run's result: its best version if the last one is clearly worse, and otherwise the last.
-        final_tensors: That version's plain tensors, before they are rounded to a 16-bit model's dtype.
+        result_version: The version that the members have selected, or None if the result is undecided.
+        final_tensors: The plain tensors that the model then holds, before they are rounded to a 16-bit model's dtype.
     """
 
     def __init__(self, member_directory: str | Path) -> None:
@@ -65,7 +67,7 @@ class Member:
         self.coordinate_map: CoordinateMap | None = None
         self.final_tensors: dict[str, torch.Tensor] = {}
         self.final_task: Task | None = None
-        self.result_version = 0
+        self.result_version: int | None = None
         self._model_changes = contextlib.ExitStack()
 
     def __enter__(self) -> Self:
@@ -131,7 +133,8 @@ class Member:
         """Yields each round with its start point in `model`, and submits the change when the loop body ends.
 
         Between the steps of a pipelined round, the weights move to each new version and keep their change so far.
-        A body that raises or breaks submits nothing. When the run finishes, `model` holds `result_version`.
+        A body that raises or breaks submits nothing. When the run finishes, `model` holds `result_version`. If
+        that is None, it holds the best version so far or, if the loop evaluates nothing, the unverified last one.
 
         Args:
             model: A PEFT model with the run's base model and adapter layout.
@@ -180,9 +183,10 @@ class Member:
                 check_private_tensors(layout)
                 hook = privacy.start_run(self._agent, self.directory, run, settings.sequence_length)
                 self._model_changes.enter_context(hook)
-            rounds = RoundLoop(self._agent, task, model, layout, probe_tokens, public_tokens, evaluate, privacy)
-            self.losses = rounds.losses
-            yield from self._iterate_until_result(rounds, layout)
+            evaluator = VersionEvaluator(self._agent, task, model, public_tokens, evaluate, is_private=bool(privacy))
+            rounds = RoundLoop(self._agent, task, model, layout, probe_tokens, evaluator, privacy)
+            self.losses, self.result_version = evaluator.losses, None
+            yield from self._iterate_until_result(rounds, layout, last_if_undecided=not evaluator.has_sample)
             map_tensor = (self.coordinate_map or CoordinateMap({})).map_tensor
             self.final_tensors = {
                 name: map_tensor(name, tensor.detach()).to("cpu", copy=True)
@@ -191,14 +195,16 @@ class Member:
         assert self.final_task
         logger.info("the run finished at version %d; %s", self.final_task.version, format_counters(self.get_status()))
 
-    def _iterate_until_result(self, rounds: RoundLoop, layout: AdapterLayout) -> Iterator[Round]:
+    def _iterate_until_result(
+        self, rounds: RoundLoop, layout: AdapterLayout, last_if_undecided: bool
+    ) -> Iterator[Round]:
         """Continues the rounds if the run is extended before its result is known."""
         run_id, retried_task_id = rounds.task.run_id, None
         while True:
             with contextlib.suppress(RunReplacedError):  # A run finishes before the next one is created.
                 yield from rounds
             try:
-                return self._load_result(rounds, layout)
+                return self._load_result(rounds, layout, last_if_undecided)
             except ObsoleteTaskError as error:
                 refusal = error
             if self.get_run().run_id != run_id or (task := self._agent.wait_for_task()).run_id != run_id:
@@ -208,23 +214,21 @@ class Member:
             retried_task_id = task.id
             rounds.start_from_task(task)
         try:  # An extension may have ended too.
-            return self._load_result(rounds, layout)
+            return self._load_result(rounds, layout, last_if_undecided)
         except ObsoleteTaskError as error:
             message = f"the operator has replaced run {run_id}, and the cluster has no result of it"
             raise RunReplacedError(message) from error
 
-    def _load_result(self, rounds: RoundLoop, layout: AdapterLayout) -> None:
+    def _load_result(self, rounds: RoundLoop, layout: AdapterLayout, last_if_undecided: bool) -> None:
         """Loads the run's result. Raises ObsoleteTaskError if it has none, or one that the loop must fetch."""
-        result = self._agent.wait_for_result(rounds.task.run_id)
+        result = self._agent.wait_for_result(rounds.task.run_id, last_if_undecided)
         if result["version_path"]:
             layout.load_values(tensor_files.map_tensor(Path(result["version_path"]), layout.parameter_count))
         elif result["version"] != rounds.final_version:
             raise ObsoleteTaskError(f"the result is version {result['version']}, which the model does not hold")
-        self.result_version = result["version"]
+        self.result_version = None if result.get("is_undecided") else result["version"]
         self.final_task = dataclasses.replace(rounds.task, state="finished", version=result["last_version"])
-        if result["version"] != result["last_version"]:
-            reason = "has too few evaluations" if result.get("is_last_unconfirmed") else "is clearly worse"
-            logger.warning("the result is version %d; version %d %s", result["version"], result["last_version"], reason)
+        log_result(rounds.task.run_id, result)
 
 
 def _read_specification(run: Run) -> dict[str, Any]:

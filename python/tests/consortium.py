@@ -83,6 +83,6 @@ class Consortium:
     def get_run(self) -> dict:
         return self.run_command("status")["runs"][-1]
 
-    def export_adapter(self) -> Path:
-        self.run_command("export", "exported")
+    def export_adapter(self, *flags: str) -> Path:
+        self.run_command("export", "exported", *flags)
         return self.directory / "exported"

@@ -20,9 +20,9 @@ def start_run(consortium, model, base_directory, objective="text", calibrate=Tru
     return member_directory
 
 
-def load_export(consortium, base_directory, dtype=torch.float32):
+def load_export(consortium, base_directory, dtype=torch.float32, flags=()):
     base_model = AutoModelForCausalLM.from_pretrained(base_directory, dtype=dtype)
-    return PeftModel.from_pretrained(base_model, consortium.export_adapter(), autocast_adapter_dtype=False)
+    return PeftModel.from_pretrained(base_model, consortium.export_adapter(*flags), autocast_adapter_dtype=False)
 
 
 @torch.no_grad()

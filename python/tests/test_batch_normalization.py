@@ -32,7 +32,7 @@ def test_adapter_with_batch_normalization_trains_and_equals_the_export(consortiu
                 model(pixel_values=images, labels=labels).loss.backward()
                 optimizer.step()
 
-    exported = PeftModel.from_pretrained(base_model, consortium.export_adapter()).eval()
+    exported = PeftModel.from_pretrained(base_model, consortium.export_adapter("--last")).eval()
     output = exported(pixel_values=images, labels=labels)
     torch.testing.assert_close(output.logits, model(pixel_values=images).logits)
     assert output.loss < initial_loss

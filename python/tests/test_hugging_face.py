@@ -85,7 +85,7 @@ def test_model_init_trains_and_logs_the_rate_in_use(consortium, base_directory, 
 
     assert [entry["learning_rate"] for entry in trainer.state.log_history if "loss" in entry] == used_rates
     assert len(used_rates) == 12 and max(used_rates) < 1
-    assert compute_loss(load_export(consortium, base_directory)) < compute_loss(initial_model)
+    assert compute_loss(load_export(consortium, base_directory, flags=["--last"])) < compute_loss(initial_model)
 
 
 @pytest.mark.parametrize("dataset", [NUMBERED_ROWS, Stream(NUMBERED_ROWS)], ids=["list", "stream"])

@@ -30,8 +30,8 @@ def reported(consortium, monkeypatch):
 
 def test_each_request_for_the_result_follows_the_last_loss(reported):
     reported.agent.wait_for_result("run")
-    expected = [mock.call.report_evaluation(mock.sentinel.task, 2.0, 3.0, False), mock.call.get_result("run")]
-    assert reported.requests.mock_calls == 2 * expected
+    report = mock.call.report_evaluation(mock.sentinel.task, 2.0, 3.0, False, 0)
+    assert reported.requests.mock_calls == 2 * [report, mock.call.get_result("run", False)]
 
 
 @pytest.mark.parametrize("file_name", ["discard-residual", "exclusions.txt"])

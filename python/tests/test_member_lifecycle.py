@@ -6,7 +6,7 @@ import types
 import pytest
 import torch
 from consortium import wait_until
-from member_runs import TOKENS, check_equal_logits, load_export, start_run
+from member_runs import TOKENS, check_equal_logits, compute_loss, load_export, start_run
 from tiny_models import create_model
 
 import sparsemerge
@@ -29,14 +29,14 @@ def test_extension_before_the_result_continues_the_rounds(consortium, base_direc
     model = create_model(base_directory)
     member_directory = start_run(consortium, model, base_directory, rounds=2)
 
-    def extend_run(agent, run_id):
+    def extend_run(agent, *arguments):
         monkeypatch.undo()
         consortium.run_command("run", "update", "--rounds=4")
-        return agent.wait_for_result(run_id)
+        return agent.wait_for_result(*arguments)
 
     monkeypatch.setattr(SharedAgent, "wait_for_result", extend_run)
     with sparsemerge.Member(member_directory) as member:
-        train_until_finished(member, model)
+        train_until_finished(member, model, lambda: compute_loss(model))
     assert member.result_version == member.final_task.version == 4
     check_equal_logits(model, load_export(consortium, base_directory))
 
@@ -60,11 +60,11 @@ def test_agent_is_held_until_the_loop_has_stored_its_restrictions(consortium, ba
         assert member.get_status()["saved_count"] == 2
 
 
-def test_negative_loss_does_not_prevent_the_result(consortium, base_directory, caplog):
+def test_negative_loss_is_not_reported_and_does_not_block_the_loop(consortium, base_directory, caplog):
     model = create_model(base_directory)
     with sparsemerge.Member(start_run(consortium, model, base_directory, rounds=2)) as member:
         train_until_finished(member, model, lambda: -0.5)
-    assert member.result_version == 2
+    assert (member.result_version, member.final_task.version) == (None, 2)
     assert "negative" in caplog.text
 
 

@@ -1,5 +1,6 @@
 """The result of a run whose last round damages the model, against a real agent and a real cluster."""
 
+import itertools
 import json
 import math
 import time
@@ -46,7 +47,9 @@ def test_member_and_export_get_the_best_version(consortium, base_directory, incr
 
 
 @pytest.mark.parametrize("local_steps", [4, 0])
-def test_member_that_misses_the_finished_task_gets_the_result(consortium, base_directory, local_steps):
+def test_member_that_misses_the_finished_task_of_an_unevaluated_run_gets_the_last_version(
+    consortium, base_directory, local_steps
+):
     model = create_model(base_directory)
     member_directory = start_run(consortium, model, base_directory, rounds=9, local_steps=local_steps)
     optimizer = torch.optim.SGD([parameter for parameter in model.parameters() if parameter.requires_grad], 0.05)
@@ -57,16 +60,49 @@ def test_member_that_misses_the_finished_task_gets_the_result(consortium, base_d
             for _ in current_round.iterate_steps():
                 run_step(model, optimizer)
                 if current_round.number >= 3 and not next_run:
-                    # The cluster would otherwise wait for this trainer, which does not run until the command ends.
                     run_id = consortium.run_command("run", "stop")["id"]
-                    wait_until(lambda: member.get_status()["run_state"] == "finished")
-                    AgentClient(member_directory).get_result(run_id)
                     next_run = consortium.run_command("run", "continue")
                     wait_until(lambda run=next_run: member.get_status()["run_id"] == run["id"])
 
     finished_run = consortium.run_command("status")["runs"][0]
-    assert member.result_version == member.final_task.version == finished_run["version"]
-    check_equal_logits(model, load_export(consortium, base_directory, torch.float32))
+    assert (member.result_version, member.final_task.version) == (None, finished_run["version"])
+    check_equal_logits(model, load_export(consortium, base_directory, flags=["--last", f"--run={run_id}"]))
+
+
+def train_rounds(member, model, evaluate, sign=1, round_count=None):
+    optimizer = torch.optim.SGD(
+        [parameter for parameter in model.parameters() if parameter.requires_grad], 0.05, maximize=sign < 0
+    )
+    for current_round in itertools.islice(member.iterate_rounds(model, evaluate=evaluate), round_count):
+        for _ in current_round.iterate_steps():
+            run_step(model, optimizer)
+
+
+@pytest.mark.parametrize(("sign", "expected_version"), [(1, 2), (-1, 0)])
+def test_member_that_starts_after_the_run_evaluates_its_start(consortium, base_directory, sign, expected_version):
+    model = create_model(base_directory)
+    member_directory = start_run(consortium, model, base_directory, rounds=2)
+    with sparsemerge.Member(member_directory) as member:
+        train_rounds(member, model, None, sign)
+        assert member.result_version is None
+        train_rounds(member, model, lambda: compute_loss(model))
+
+    assert (list(member.losses), member.result_version) == ([2, 0], expected_version)
+    assert compute_loss(model) == pytest.approx(member.losses[expected_version], abs=1e-5)
+
+
+def test_member_that_lacks_the_start_evaluates_it_during_the_run(consortium, base_directory):
+    model = create_model(base_directory)
+    member_directory = start_run(consortium, model, base_directory, rounds=1000)
+    initial_loss = compute_loss(model)
+    with sparsemerge.Member(member_directory) as member:
+        train_rounds(member, model, None, round_count=3)
+        rounds = member.iterate_rounds(model, evaluate=lambda: compute_loss(model))
+        for _ in itertools.takewhile(lambda _: 0 not in member.losses, rounds):
+            assert member.final_task is None
+
+    assert next(iter(member.losses)) > 0
+    assert member.losses[0] == pytest.approx(initial_loss, abs=1e-5)
 
 
 def test_result_awaits_a_trainer_that_evaluates_an_earlier_version(consortium, base_directory):
@@ -93,8 +129,8 @@ def test_result_awaits_a_trainer_that_evaluates_an_earlier_version(consortium, b
 def test_member_with_its_own_epsilon_reports_only_the_public_loss(consortium, base_directory, monkeypatch):
     losses, report_evaluation = {}, AgentClient.report_evaluation
 
-    def record_accepted_report(client, task, loss, base_loss, is_public=False):
-        report_evaluation(client, task, loss, base_loss, is_public)
+    def record_accepted_report(client, task, loss, base_loss, is_public, damage):
+        report_evaluation(client, task, loss, base_loss, is_public, damage)
         assert is_public
         losses.setdefault(task.version, loss)  # The cluster keeps the first report.
 
@@ -115,4 +151,5 @@ def test_member_with_its_own_epsilon_reports_only_the_public_loss(consortium, ba
     assert not consortium.get_run()["losses"], "the operator's curve has only held-out losses"
     probe_tokens = json.loads((consortium.directory / "initial/sparsemerge.json").read_text())["probe_tokens"]
     assert losses.keys() == {0, 1}
-    assert losses[member.result_version] == pytest.approx(compute_public_loss(model, probe_tokens), rel=1e-4)
+    assert member.result_version is None, "a loss on public text is no vote in a run without privacy"
+    assert losses[0] == pytest.approx(compute_public_loss(model, probe_tokens), rel=1e-4)

@@ -64,11 +64,9 @@ def test_restart_delivers_the_replaced_run_and_only_a_new_start_joins_the_next(
     consortium, adapter_directory, contracts_directory
 ):
     directory = consortium.enroll_member("firm")
-    consortium.create_run(adapter_directory, rounds=10_000)
-    trainer = consortium.start_trainer("firm", contracts_directory)
-    wait_for_trainer(trainer, lambda: consortium.get_run()["version"] >= 2)
-    trainer.kill()
-    consortium.run_command("run", "stop")
+    consortium.create_run(adapter_directory, rounds=2)
+    target, crash = ("training.shared_agent", "SharedAgent.wait_for_result"), "def interrupt(*arguments): os._exit(9)"
+    assert start_patched_trainer(consortium, contracts_directory, *target, crash).wait(TIMEOUT_SECONDS) == 9
     export_directory = consortium.export_adapter()
     consortium.create_run(adapter_directory, rounds=2)
 
@@ -80,6 +78,22 @@ def test_restart_delivers_the_replaced_run_and_only_a_new_start_joins_the_next(
     assert read_label(directory / "adapter") == (consortium.get_run()["id"], 2)
     (archived_directory,) = (directory / "adapters").iterdir()
     check_result(archived_directory, export_directory)
+
+
+def test_undecided_result_replaces_no_adapter(consortium, adapter_directory, contracts_directory):
+    directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=1)
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 0
+    export_directory = consortium.export_adapter()
+    consortium.run_command("run", "continue", "--rounds=2")
+    drop_reports = "def interrupt(*arguments): pass"
+    target = ("agent.client", "AgentClient.report_evaluation")
+    assert start_patched_trainer(consortium, contracts_directory, *target, drop_reports).wait(TIMEOUT_SECONDS) == 0
+    assert "undecided" in consortium.read_log("firm")
+    check_result(directory / "adapter", export_directory)
+
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 0
+    assert read_label(directory / "adapter") == (consortium.get_run()["id"], consortium.get_run()["result_version"])
 
 
 def test_start_without_the_joined_run_keeps_a_result_newer_than_the_last_training(
@@ -123,7 +137,7 @@ def test_withdrawal_does_not_move_the_trainer_to_the_next_run(consortium, adapte
     consortium.create_run(adapter_directory, rounds=2)
     first_run_id = consortium.get_run()["id"]
     interrupt = f"""
-def interrupt(agent, run_id):
+def interrupt(agent, run_id, last_if_undecided):
     module.SharedAgent.wait_for_result = original
     subprocess.run(["{consortium.binary}", "run", "continue"], check=True)
     while agent.get_status()["run_id"] == run_id:
@@ -273,12 +287,12 @@ def test_last_loss_does_not_cover_a_contract_that_is_removed_during_its_evaluati
     consortium.enroll_member("firm")
     consortium.create_run(adapter_directory, rounds=2)
     interrupt = """
-def interrupt(evaluator, version, is_last=False):
-    if is_last:
+def interrupt(evaluator, version, is_final=False):
+    if is_final:
         module.VersionEvaluator.evaluate_version = original
         min(pathlib.Path("data").rglob("*.txt")).unlink()
         evaluator._evaluate = lambda: 1000.0
-    original(evaluator, version, is_last)
+    original(evaluator, version, is_final)
 """
     target = ("training.version_evaluation", "VersionEvaluator.evaluate_version")
     assert start_patched_trainer(consortium, data_directory, *target, interrupt).wait(TIMEOUT_SECONDS) == 0

@@ -49,7 +49,7 @@ func TestCoordinateMapSurvivesFailoverAndRestore(t *testing.T) {
 	trained := c.readVersion(firms[0])
 
 	c.findLeader().KillProcess()
-	c.runCommand("export", "exported")
+	c.runCommand("export", "exported", "--last")
 	require.InDeltaSlice(t, applyCoordinateMap(trained), c.readAdapter("exported"), tolerance)
 
 	c.runCommand("member", "evidence", "evidence", "--directory", "first")
@@ -64,7 +64,7 @@ func TestCoordinateMapSurvivesFailoverAndRestore(t *testing.T) {
 	clustertest.StartNodes(t, c.cluster)
 	c.runCommand("cluster", "restore", "backup")
 	c.rejoinFirms(firms)
-	c.runCommand("export", "restored")
+	c.runCommand("export", "restored", "--last")
 	c.createRun("restored")
 	require.InDeltaSlice(t, trained, c.readVersion(firms[0]), tolerance)
 }

@@ -198,7 +198,7 @@ func TestRestoreCannotRollVersionsBack(t *testing.T) {
 	_, err = firms[0].trainer.GetResult(t.Context(), original.ID)
 	require.Equal(t, protocol.CodeConflict, protocol.GetCode(err), "members have seen newer versions than its result")
 
-	c.runCommand("export", "restored-adapter")
+	c.runCommand("export", "restored-adapter", "--last")
 	require.Equal(t, backedUp, c.readAdapter("restored-adapter"))
 	require.NotEqual(t, original.ID, runJSON[protocol.RunStatus](c.shell, "run", "continue").ID)
 	require.Equal(t, backedUp, c.readVersion(firms[0]))

@@ -13,31 +13,31 @@ import (
 	"sparsemerge/internal/operator"
 )
 
-// No member reports version 0 of the second run, and its version 1 is better than the base model.
-func TestContinuedRunComparesFirstReportsWithThePreviousResult(t *testing.T) {
+// The member does not report version 0 of the second run by itself, and version 1 is better than the base model.
+func TestMemberThatLacksTheStartEvaluatesItForTheResult(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		arguments       []string
-		expectedVersion uint32
-	}{
-		"continuation":    {[]string{"run", "continue", "--rounds=1"}, 0},
-		"another adapter": {[]string{"run", "create", "--adapter=initial", "--rounds=1", "--set=minimum_members=1", "--set=minimum_updates=1"}, 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := startConsortium(t, 0)
-			firms := c.inviteFirms(1)
-			c.writeAdapter("initial")
-			c.createRun("initial", "rounds=1")
-			run := c.trainWithLosses(firms, 4)
-			c.submitLoss(firms[0], c.waitForTask(firms[0], run), 2)
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	c.createRun("initial", "rounds=1")
+	c.trainWithLosses(firms, 4)
+	c.submitLosses(firms, 2)
+	c.runCommand("export", "first")
 
-			c.runCommand(test.arguments...)
-			run = c.completeRound(firms, func(index int, task *member.Task) { c.submitDelta(firms[index], task, index) })
-			c.submitLoss(firms[0], c.waitForTask(firms[0], run), 3)
-			require.Equal(t, test.expectedVersion, runJSON[operator.Export](c.shell, "export", "result").Version)
-		})
+	c.runCommand("run", "continue", "--rounds=3", "--set=version_retention=2", "--set=checkpoint_interval=1")
+	for range 3 {
+		c.trainWithoutLosses(firms)
 	}
+	c.submitLosses(firms, 3)
+	run := c.getRun()
+	candidate, err := firms[0].trainer.GetCandidate(t.Context(), run.ID)
+	require.NoError(t, err)
+	require.Equal(t, member.Vector{Version: 0, Values: c.readAdapter("first")}, candidate)
+	c.submitLoss(firms[0], &member.Task{Run: run.ID}, 2)
+	candidate, err = firms[0].trainer.GetCandidate(t.Context(), run.ID)
+	require.NoError(t, err)
+	require.Empty(t, candidate.Values)
+	require.Zero(t, runJSON[operator.Export](c.shell, "export", "result").Version)
 }
 
 func TestRunCreateLogsItsWaitForThePreviousResult(t *testing.T) {

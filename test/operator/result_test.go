@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,7 +40,7 @@ func TestResultIsTheBestVersionIfOnlyTheLastRoundRegresses(t *testing.T) {
 		assert.NoError(t, err)
 		results <- result
 	}()
-	require.EqualValues(t, 3, c.getRun().ResultVersion)
+	require.True(t, c.getRun().IsResultUndecided)
 	for _, trained := range firms[1:] {
 		c.submitLoss(trained, c.waitForTask(trained, run), 5)
 	}
@@ -81,37 +82,32 @@ func TestRunContinuesFromTheBestVersion(t *testing.T) {
 	require.EqualValues(t, 1, c.trainRound(firms...).Version)
 }
 
-func TestRiseBelowARegressionSelectsTheBestVersion(t *testing.T) {
+func TestLastVersionIsTheResultWithinATolerance(t *testing.T) {
 	t.Parallel()
-	c := startConsortium(t, 0)
-	firms := c.inviteFirms(1)
-	c.writeAdapter("initial")
-	c.createRun("initial")
-	c.trainWithLosses(firms, 3)
-	require.EqualValues(t, 2, c.trainWithLosses(firms, 3.01).ResultVersion)
-	c.trainWithLosses(firms, 3.03)
-	require.Contains(t, c.runCommand("status", "--strict"), "version 0, because the last version is clearly worse")
-}
-
-func TestPrivateRunDeliversTheBestVersionOnlyAfterALargeRise(t *testing.T) {
-	t.Parallel()
-	c := startConsortium(t, 0)
-	firms := c.inviteFirms(1)
-	c.writeAdapter("initial")
-	c.createRun("initial", "privacy.epsilon=8")
-	c.trainWithLosses(firms, 3)
-	require.EqualValues(t, 2, c.trainWithLosses(firms, 3.05).ResultVersion)
-	require.EqualValues(t, 0, c.trainWithLosses(firms, 3.1).ResultVersion)
-}
-
-func TestPrivateRunHasNoToleranceAboveTheBaseLoss(t *testing.T) {
-	t.Parallel()
-	c := startConsortium(t, 0)
-	firms := c.inviteFirms(1)
-	c.writeAdapter("initial")
-	c.createRun("initial", "privacy.epsilon=8")
-	c.trainWithLosses(firms, 4)
-	require.EqualValues(t, 0, c.trainWithLosses(firms, 4.019).ResultVersion)
+	for name, test := range map[string]struct {
+		setting  string
+		losses   []float64
+		expected string
+	}{
+		"small rise":               {"screening=false", []float64{4, 3, 3.01}, "version 2\n"},
+		"larger rise":              {"screening=false", []float64{4, 3, 3.03}, "version 1, because the members have rejected version 2\n"},
+		"private, small rise":      {"privacy.epsilon=8", []float64{4, 3, 3.05}, "version 2; it is unverified on contracts"},
+		"private, larger rise":     {"privacy.epsilon=8", []float64{4, 3, 3.1}, "version 1, because the members have rejected version 2; it is unverified"},
+		"private, above the start": {"privacy.epsilon=8", []float64{4, 4.001, 4.001}, "version 0, because"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startConsortium(t, 0)
+			firms := c.inviteFirms(1)
+			c.writeAdapter("initial")
+			c.createRun("initial", "rounds=2", test.setting)
+			c.trainWithLosses(firms, test.losses[0])
+			c.trainWithLosses(firms, test.losses[1])
+			c.submitLosses(firms, test.losses[2])
+			require.Equal(t, strings.Contains(name, "private"), strings.Contains(c.runCommand("export", "result"), "public text"))
+			require.Regexp(t, "Result +"+test.expected, c.runCommand("status"))
+		})
+	}
 }
 
 func TestStrictStatusFailsWithTooFewTrainers(t *testing.T) {
@@ -130,28 +126,6 @@ func TestStrictStatusFailsWithTooFewTrainers(t *testing.T) {
 	require.Regexp(t, `critical: 2 of 4 members are training.*"firm-2", "firm-3"`, output)
 }
 
-func TestLateReportsDoNotChangeADeliveredResult(t *testing.T) {
-	t.Parallel()
-	c := startConsortium(t, 0)
-	firms := c.inviteFirms(1)
-	c.writeAdapter("initial")
-	c.createRun("initial", "rounds=1")
-	run := c.trainWithLosses(firms, 3)
-	task := c.waitForTask(firms[0], run)
-	require.NoError(t, firms[0].agent.StopProcess())
-	require.Regexp(t, `Exported version 0(?s:.*)fewer than half of the members confirmed the last version`, c.runCommand("export", "first"))
-
-	firms[0] = c.startAgent("firm-0")
-	c.waitForTask(firms[0], run)
-	c.submitLoss(firms[0], task, 2)
-	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, &run.Version, c.getRun().BestVersion) })
-	c.findLeader().KillProcess()
-	require.Zero(t, runJSON[operator.Export](c.shell, "export", "second").Version)
-
-	c.runCommand("run", "update", "--rounds=2")
-	require.EqualValues(t, 1, c.getRun().ResultVersion, "an extended run has a new result")
-}
-
 func TestNextRunDoesNotChangeTheResult(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)
@@ -161,6 +135,7 @@ func TestNextRunDoesNotChangeTheResult(t *testing.T) {
 	for _, loss := range []float64{4, 3, 3.03, 3.03, 3.03, 3.03} {
 		c.trainWithLosses(firms, loss)
 	}
+	c.submitLosses(firms, 3.03)
 	c.createRun("initial")
 	require.EqualValues(t, 1, runJSON[operator.Export](c.shell, "export", "result", "--run", run.ID.String()).Version)
 }
@@ -185,6 +160,7 @@ func TestNextRunWaitsForTheEvaluationOfTheLastVersion(t *testing.T) {
 	require.Equal(t, run.ID, c.getRun().ID)
 
 	c.submitLoss(firms[0], task, 9)
+	c.submitLoss(firms[0], &member.Task{Run: run.ID}, 4)
 	c.createRun("initial")
 	require.Zero(t, runJSON[operator.Export](c.shell, "export", "result", "--run", run.ID.String()).Version)
 }
@@ -201,25 +177,6 @@ func TestForcedExportRemovesTheSettingsOfTheReplacedAdapter(t *testing.T) {
 	require.NoFileExists(t, path)
 }
 
-func TestResultIsRetainedAlthoughALaterVersionBecomesTheBest(t *testing.T) {
-	t.Parallel()
-	c := startConsortium(t, 0)
-	firms := c.inviteFirms(1)
-	c.writeAdapter("initial")
-	run := c.createRun("initial", "rounds=5", "version_retention=2", "checkpoint_interval=1")
-	for _, loss := range []float64{3, 3.03, 3.03, 3.03, 3.03} {
-		run = c.trainWithLosses(firms, loss)
-	}
-	require.NoError(t, firms[0].agent.StopProcess())
-	c.runCommand("export", "first")
-	restarted := c.startAgent("firm-0")
-	c.submitLoss(restarted, c.waitForTask(restarted, run), 2)
-	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, &run.Version, c.getRun().BestVersion) })
-	c.createRun("initial")
-	c.runCommand("export", "second", "--run", run.ID.String())
-	require.Equal(t, c.readAdapter("initial"), c.readAdapter("second"))
-}
-
 func TestEarlyDivergenceDeliversTheInitialAdapter(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -227,7 +184,6 @@ func TestEarlyDivergenceDeliversTheInitialAdapter(t *testing.T) {
 		initialLoss                      float64
 	}{
 		"most members are offline":                 {offlineCount: 4, initialReportCount: 3, initialLoss: 4},
-		"no member evaluates version 0":            {initialLoss: 4},
 		"a majority evaluates a trained version 0": {initialReportCount: 2, initialLoss: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -285,21 +241,4 @@ func TestExportDescribesTheReportsThatItHasAwaited(t *testing.T) {
 	time.Sleep(2 * time.Second) // The command reads the run before the report.
 	c.submitLoss(firms[0], task, 2)
 	require.Regexp(t, `^Exported version 1 .*\n$`, <-outputs)
-}
-
-func TestRestoredRunDeliversNoVersionThatItsBackupHasNotConfirmed(t *testing.T) {
-	t.Parallel()
-	c := startConsortium(t, 0)
-	firms := c.inviteFirms(1)
-	c.writeAdapter("initial")
-	c.createRun("initial", "rounds=2")
-	c.trainWithLosses(firms, 3.5)
-	run := c.trainWithLosses(firms, 3)
-	c.runCommand("cluster", "backup", "backup")
-	c.submitLoss(firms[0], c.waitForTask(firms[0], run), 5)
-	require.EqualValues(t, 1, runJSON[operator.Export](c.shell, "export", "original").Version)
-
-	c.eraseCoordinators()
-	c.runCommand("cluster", "restore", "backup")
-	require.EqualValues(t, 1, runJSON[operator.Export](c.shell, "export", "restored").Version)
 }

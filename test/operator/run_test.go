@@ -34,7 +34,8 @@ func TestRunLifeCycleAndExport(t *testing.T) {
 	require.Equal(t, protocol.RunRunning, runJSON[protocol.RunStatus](c.shell, "run", "resume").State)
 	c.trainRound(firms...)
 
-	require.EqualValues(t, 4, runJSON[operator.Export](c.shell, "export", "newest").Version)
+	require.EqualValues(t, 2, runJSON[operator.Export](c.shell, "export", "best").Version)
+	require.EqualValues(t, 4, runJSON[operator.Export](c.shell, "export", "newest", "--last").Version)
 	require.Equal(t, c.readVersion(firms[1]), c.readAdapter("newest"))
 	require.NotEqual(t, secondVersion, c.readAdapter("newest"))
 	c.runCommand("export", "zero", "--version", "0")

@@ -99,7 +99,7 @@ func checkRollingUpgrade(t *testing.T, commit string, acceptsMembers bool) {
 	c.updateRounds(run.TrainedRoundCount + 1)
 	trainRound()
 	require.Equal(t, protocol.RunFinished, run.State)
-	c.runCommand("export", "exported")
+	c.runCommand("export", "exported", "--last")
 	c.runCommand("evidence", "evidence", "--rounds", "100")
 	for index, status := range c.getReport().Members {
 		require.Equal(t, c.readAdapter("exported"), c.readVersion(firms[index]))

@@ -17,16 +17,20 @@ func (r *Report) checkRun() {
 	}
 	run := r.Runs[len(r.Runs)-1]
 	if regression := run.LossRegression; regression != nil {
-		remedy := fmt.Sprintf("`sparsemerge export` writes version %d, and `sparsemerge run continue` starts a new run from it", run.ResultVersion)
+		remedy := fmt.Sprintf("`sparsemerge run continue` starts a new run from version %d", run.ResultVersion)
 		if run.ResultVersion == run.Version {
 			remedy = fmt.Sprintf("compare with `sparsemerge export DIRECTORY --version %d`", regression.ReferenceVersion)
 		}
 		if regression.CausedPause && run.State == protocol.RunPaused {
 			r.addWarning("loss_regression", SeverityCritical, "the run has paused itself: %s; %s. `sparsemerge run resume` trains on from the last version",
-				DescribeRegression(*regression), remedy)
+				regression.FormatCause(), remedy)
 		} else {
-			r.addWarning("loss_regression", SeverityWarning, "%s; %s", DescribeRegression(*regression), remedy)
+			r.addWarning("loss_regression", SeverityWarning, "%s; %s", regression.FormatCause(), remedy)
 		}
+	}
+	if run.IsResultUndecided && run.State == protocol.RunFinished && len(run.Losses) > 0 {
+		r.addWarning("result_undecided", SeverityWarning, "too few members have compared version %d with the start, so the run has no result yet; "+
+			"ask the members to start their trainers again, or choose a version with `sparsemerge export DIRECTORY --version N`", run.Version)
 	}
 	// `run stop` publishes the open round even if it is empty.
 	if last := run.LastPublication; last != nil && last.SavedCount == 0 && run.State != protocol.RunFinished && run.State != protocol.RunRestored {
@@ -77,12 +81,6 @@ func (r *Report) checkTrainers(run protocol.RunStatus) {
 	}
 	r.addWarning("too_few_trainers", severity, "%d of %d members are training, fewer than %s; ask %s to start or check `sparsemerge-train`",
 		trainerCount, round.Descriptor.RosterCount, consequence, formatNames(idle))
-}
-
-// DescribeRegression returns one clause that states regression.
-func DescribeRegression(regression protocol.LossRegression) string {
-	return fmt.Sprintf("the members' median loss has regressed by %.3g from version %d to version %d",
-		regression.Increase, regression.ReferenceVersion, regression.Version)
 }
 
 // DescribeMissingMembers says how many more active members the newest run needs, and what to do. It returns "" if it needs none.

@@ -13,9 +13,10 @@ func (s *State) ConvertState() (*round.State, error) {
 	if !s.HasFormat(FormatVersion) {
 		s.upgradeFormat(FormatVersion)
 	}
+	var evaluations []round.Evaluation
 	for _, run := range s.Runs {
 		run.convertAdvisoryOrder()
-		run.convertResult()
+		evaluations = append(evaluations, run.convertEvaluation())
 	}
 	s.convertScreening()
 	s.FormatVersion = round.FormatVersion
@@ -23,7 +24,14 @@ func (s *State) ConvertState() (*round.State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode the converted state: %w", err)
 	}
-	return round.ParseState(content)
+	converted, err := round.ParseState(content)
+	if err != nil {
+		return nil, err
+	}
+	for index, run := range converted.Runs {
+		run.Evaluation = evaluations[index]
+	}
+	return converted, nil
 }
 
 // convertAdvisoryOrder removes the order of a round of BaseFormatVersion, which reserves no slot.

@@ -1,11 +1,55 @@
 package legacy
 
-import "sparsemerge/internal/coordinator/legacy/regression"
+import (
+	"maps"
+	"slices"
 
-// convertResult stores the result and the best version of a run that was archived before ResultFormatVersion.
-func (r *Run) convertResult() {
-	if r.Losses.Votes == nil {
-		r.Losses.Result = new(r.GetResult().Version)
-		r.Losses.Votes = &Votes{Tally: regression.Tally{BestVersion: r.Losses.findBestVersion()}}
+	"sparsemerge/internal/coordinator/legacy/regression"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+)
+
+// convertEvaluation records the version that release 0.5.0 would export now, which an active run keeps until it advances.
+// The best version becomes the start, because version 0 may be deleted, and the baselines become its scores.
+func (r *Run) convertEvaluation() round.Evaluation {
+	losses, converted := &r.Losses, round.NewEvaluation()
+	if r.Ending == protocol.RunFinished && losses.Result == nil && losses.Votes != nil {
+		r.recordFinalResult()
+	}
+	result := r.GetResult()
+	converted.Result = &protocol.RunResult{Version: result.Version, LastVersion: result.LastVersion, IsLastUnconfirmed: result.IsLastUnconfirmed}
+	for _, point := range losses.Final {
+		converted.Curve = append(converted.Curve, protocol.LossPoint(point))
+	}
+	if losses.Votes == nil { // The run was archived before ResultFormatVersion.
+		converted.BestVersion, converted.FirstOpenVersion = losses.findBestVersion(), r.GetVersion()+1
+		return converted
+	}
+	tally := losses.getRecentTally()
+	converted.StartVersion, converted.FirstOpenVersion = r.selectFallbackVersion(tally), losses.Votes.FirstOpenVersion
+	if converted.LastPauseVersion = losses.LastPause.Version; !tally.IsMostlyPublic() {
+		converted.BestVersion = tally.BestVersion
+	}
+	for member := range losses.Votes.Voters {
+		converted.Voters[member] = true
+	}
+	for _, version := range slices.Sorted(maps.Keys(losses.Reports)) {
+		for member, report := range losses.Reports[version] {
+			converted.AddScore(member, protocol.Evaluation{Version: version, Loss: report.Loss, BaseLoss: report.BaseLoss, IsPublic: report.IsPublic})
+		}
+	}
+	for member, baseline := range tally.Baselines {
+		addStartScore(&converted, member, baseline)
+	}
+	return converted
+}
+
+// addStartScore omits a baseline that may be of a damaged version, or that does not identify its sample.
+func addStartScore(converted *round.Evaluation, member uint32, baseline regression.Baseline) {
+	_, isReported := converted.Reports[member].Scores[converted.StartVersion]
+	if !isReported && !baseline.IsProvisional && baseline.BaseLoss != 0 {
+		converted.AddScore(member, protocol.Evaluation{
+			Version: converted.StartVersion, Loss: baseline.BaseLoss + baseline.Change, BaseLoss: baseline.BaseLoss, IsPublic: baseline.IsPublic,
+		})
 	}
 }

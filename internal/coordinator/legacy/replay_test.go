@@ -44,9 +44,19 @@ func replayLog(t *testing.T, path string) {
 	require.NotEmpty(t, state.Runs)
 
 	blobs, memberCount, version := state.ListBlobs(), len(state.Members), state.GetLastRun().GetVersion()
+	state.ApplyCommand(&legacy.Command{FormatVersion: legacy.FormatVersion, Upgrade: &legacy.Upgrade{}})
+	var results []uint32
+	for _, run := range state.Runs {
+		results = append(results, run.GetResult().Version)
+	}
 	converted, err := state.ConvertState()
 	require.NoError(t, err)
 	require.ElementsMatch(t, blobs, converted.ListBlobs())
+	for index, run := range converted.Runs {
+		result := run.GetResult()
+		require.False(t, result.IsUndecided)
+		require.True(t, result.Version == results[index] || result.IsLastUnconfirmed, "run %d has result %+v, expected version %d", index, result, results[index])
+	}
 	require.Len(t, converted.Members, memberCount)
 	require.Equal(t, version, converted.GetStatus(0).Runs[len(state.Runs)-1].Version)
 }

@@ -25,7 +25,7 @@ func (s *State) observeRunCreation() {
 
 // observePublication records the published round.
 func (s *State) observePublication(run *Run, round *Round, log auditor) {
-	s.advanceVotes(run, round, log)
+	s.advanceEvaluation(run, round)
 	if len(round.Saved) > 0 {
 		s.Audit.Activity.LastMerge = run.LastPublication
 	}

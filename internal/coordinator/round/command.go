@@ -41,7 +41,6 @@ type Command struct {
 
 	AddCheckpoint *AddCheckpoint `json:"add_checkpoint,omitempty"`
 	Evaluate      *Evaluate      `json:"evaluate,omitempty"`
-	RecordResult  *RecordResult  `json:"record_result,omitempty"`
 	Screen        *Screen        `json:"screen,omitempty"`
 
 	LogRefusal    *LogRefusal    `json:"log_refusal,omitempty"`
@@ -55,7 +54,7 @@ type Command struct {
 	AddKeyEpoch        *AddKeyEpoch        `json:"add_key_epoch,omitempty"`
 	RecordConnection   *RecordConnection   `json:"record_connection,omitempty"`
 	RecordStateMark    *RecordStateMark    `json:"record_state_mark,omitempty"`
-	RecordAbstention   *RecordAbstention   `json:"record_abstention,omitempty"`
+	RecordSelection    *RecordSelection    `json:"record_selection,omitempty"`
 }
 
 // Result is the answer to a command.
@@ -105,7 +104,6 @@ func (c *Command) getOperation() operation {
 		{c.OpenRound != nil, c.OpenRound},
 		{c.Publish != nil, c.Publish},
 		{c.AddCheckpoint != nil, c.AddCheckpoint},
-		{c.RecordResult != nil, c.RecordResult},
 		{c.Screen != nil, c.Screen},
 		{c.LogRefusal != nil, c.LogRefusal},
 		{c.LogStateLoss != nil, c.LogStateLoss},
@@ -120,7 +118,7 @@ func (c *Command) getOperation() operation {
 		{c.AddKeyEpoch != nil, c.AddKeyEpoch},
 		{c.RecordConnection != nil, c.RecordConnection},
 		{c.RecordStateMark != nil, c.RecordStateMark},
-		{c.RecordAbstention != nil, c.RecordAbstention},
+		{c.RecordSelection != nil, c.RecordSelection},
 	} {
 		if candidate.isSet {
 			return candidate.operation

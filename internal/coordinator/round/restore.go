@@ -30,10 +30,6 @@ func (c *Restore) computeDecision(s *State, _ *Command) (decision, error) {
 		restored.CommandCount = max(restored.CommandCount, s.CommandCount)
 		restored.IsKeyRotationDue = true
 		*s = *restored
-		lastRun := s.GetLastRun()
-		if lastRun != nil && s.IsResultPending(lastRun) { // No further report can arrive.
-			lastRun.recordFinalResult()
-		}
 		for _, run := range s.Runs {
 			if run.Round != nil {
 				run.uncountSavedUpdates()

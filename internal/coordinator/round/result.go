@@ -1,184 +1,102 @@
 package round
 
 import (
-	"sparsemerge/internal/format/digest"
+	"fmt"
+
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/regression"
 )
 
-// GetResult returns the version that the run delivers; see journal/result-votes.md. Until that is final, it is the last
-// version unless most voters have found damage.
+// GetResult returns the recorded result. Without one, an active run has its best version, and any other trained run is undecided.
 func (r *Run) GetResult() protocol.RunResult {
-	result := protocol.RunResult{Version: r.GetVersion(), LastVersion: r.GetVersion()}
+	e := &r.Evaluation
+	result := protocol.RunResult{Version: e.getFallbackVersion(), LastVersion: r.GetVersion()}
 	switch {
-	case r.Losses.Result != nil:
-		result.Version, result.IsLastUnconfirmed = *r.Losses.Result, r.Losses.IsLastUnconfirmed
+	case e.Result != nil:
+		result = *e.Result
+	case r.TrainedRoundCount == 0:
+		result.Version = result.LastVersion
 	default:
-		if tally := r.Losses.getRecentTally(); tally.Damage != nil {
-			result.Version = r.selectFallbackVersion(tally)
-		}
+		result.IsUndecided = e.BestVersion == nil || r.Ending != ""
+		result.IsLastUnconfirmed = result.Version != result.LastVersion
 	}
+	result.IsPublic = r.Settings.Privacy.IsRequired() && r.TrainedRoundCount > 0 && !result.IsUndecided
 	return result
 }
 
-// selectFallbackVersion returns the best version or else version 0. A run of an earlier release may retain neither.
-func (r *Run) selectFallbackVersion(tally regression.Tally) uint32 {
-	if tally.BestVersion != nil {
-		return *tally.BestVersion
-	}
-	if _, isRetained := r.Retained.Checkpoints[0]; isRetained {
-		return 0
-	}
-	return r.GetVersion()
+// HasResult reports whether a version is recorded as the result. Only an extension of the run changes it.
+func (r *Run) HasResult() bool {
+	return r.Evaluation.Result != nil && !r.Evaluation.Result.IsUndecided
 }
 
-// skipEmptyRounds returns the newest version that has the weights of version.
-func (r *Run) skipEmptyRounds(version uint32) uint32 {
-	for {
+// IsResultPending reports whether run has finished and has no recorded result, not even an undecided one.
+func (s *State) IsResultPending(run *Run) bool {
+	return run == s.GetLastRun() && run.Ending == protocol.RunFinished && run.Evaluation.Result == nil
+}
+
+// HasLastWeights reports whether only empty rounds follow version.
+func (r *Run) HasLastWeights(version uint32) bool {
+	for ; version < r.GetVersion(); version++ {
 		if delta, isRetained := r.Retained.Deltas[version+1]; !isRetained || !delta.Digest.IsZero() {
-			return version
-		}
-		version++
-	}
-}
-
-// selectFinalResult delivers no unconfirmed version of a run that most voters evaluate. Their intervals are powers of
-// two, so they have stopped evaluating if they have accepted no version of the run's second half.
-func (r *Run) selectFinalResult() (version uint32, isLastUnconfirmed bool) {
-	tally, lastVersion := r.Losses.getRecentTally(), r.GetVersion()
-	if tally.Damage != nil {
-		return r.selectFallbackVersion(tally), false
-	}
-	if tally.AcceptedVersion == nil || !r.isEvaluatedByMostVoters(tally) {
-		return lastVersion, false
-	}
-	newestEqual := r.skipEmptyRounds(*tally.AcceptedVersion)
-	if newestEqual == lastVersion || r.countTrainedVersions(newestEqual) > max(reportWindow, newestEqual) {
-		return lastVersion, false
-	}
-	return *tally.AcceptedVersion, true
-}
-
-// isEvaluatedByMostVoters omits the voters that joined after tally.AcceptedVersion and have had no time for a report.
-func (r *Run) isEvaluatedByMostVoters(tally regression.Tally) bool {
-	voterCount := 0
-	for member, firstVersion := range r.Losses.Votes.Voters {
-		if _, hasReported := tally.Baselines[member]; hasReported || firstVersion <= *tally.AcceptedVersion || r.HasSkippedEvaluation(member) {
-			voterCount++
+			return false
 		}
 	}
-	return 2*len(tally.Baselines) > voterCount
+	return true
 }
 
-// countTrainedVersions counts the versions after version, except the retained ones of empty rounds.
-func (r *Run) countTrainedVersions(version uint32) uint32 {
-	count := r.GetVersion() - version
-	for laterVersion, delta := range r.Retained.Deltas {
-		if laterVersion > version && delta.Digest.IsZero() {
-			count--
-		}
-	}
-	return count
+// RecordSelection records what policy.PlanSelection has selected from the reports. A nil field changes nothing.
+type RecordSelection struct {
+	Run         protocol.RunID           `json:"run"`
+	BestVersion *uint32                  `json:"best_version,omitempty"`
+	Pause       *protocol.LossRegression `json:"pause,omitempty"`
+	Result      *protocol.RunResult      `json:"result,omitempty"`
 }
 
-// collectResultBaselines returns the members' baselines if manifest is that of the result, and they have accepted it.
-func (r *Run) collectResultBaselines(manifest digest.Digest) map[uint32]regression.Baseline {
-	if manifest.IsZero() {
-		return nil
-	}
-	tally, version := r.Losses.getRecentTally(), r.GetResult().Version
-	isResult := func(candidate *uint32) bool {
-		return candidate != nil && r.skipEmptyRounds(*candidate) == r.skipEmptyRounds(version)
-	}
-	if manifest != r.Manifests[version] || (!isResult(tally.BestVersion) && !isResult(tally.AcceptedVersion)) {
-		return nil
-	}
-	return tally.CollectInitialBaselines()
-}
-
-// ListAwaitedVoters maps each voter whose report of the last version is missing to whether it has reported an earlier
-// one. It is empty if that version is untrained, or once the votes have decided on it.
-// requiredCount more reports are needed for any decision.
-func (r *Run) ListAwaitedVoters() (awaited map[uint32]bool, requiredCount int) {
-	awaited, lastVersion := map[uint32]bool{}, r.GetVersion()
-	votes, lastReports := r.Losses.Votes, r.Losses.Reports[lastVersion]
-	tally := r.Losses.getRecentTally()
-	if r.TrainedRoundCount == 0 || (tally.Damage != nil && tally.Damage.Version == lastVersion) ||
-		(tally.Damage == nil && tally.AcceptedVersion != nil && !tally.IsAcceptedByMinority && r.skipEmptyRounds(*tally.AcceptedVersion) == lastVersion) {
-		return awaited, 0
-	}
-	for member := range votes.Voters {
-		if _, hasReported := lastReports[member]; !hasReported && !votes.Abstentions[member] {
-			_, awaited[member] = tally.Baselines[member]
-		}
-	}
-	return awaited, (tally.CountEvaluators(lastVersion, votes.Voters, nil)+1)/2 - len(lastReports)
-}
-
-// HasSkippedEvaluation reports whether member has trained for several rounds without any report. The Python trainer
-// evaluates its first version after its first delta.
-func (r *Run) HasSkippedEvaluation(member uint32) bool {
-	const minimumSavedCount = 3
-	return r.Participants[member].SavedCount >= minimumSavedCount && !r.Losses.isEvaluator(member)
-}
-
-// RecordAbstention ends the wait for a member that requests the result and has never reported. Another member's report
-// may still be in transit.
-type RecordAbstention struct {
-	Run    protocol.RunID `json:"run"`
-	Member uint32         `json:"member"`
-}
-
-func (c *RecordAbstention) computeDecision(s *State, _ *Command) (decision, error) {
+// computeDecision ignores each field that an entry after its planning has outdated.
+func (c *RecordSelection) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
-	if err != nil || !s.IsResultPending(run) {
+	if err != nil || run != s.GetLastRun() || run.Ending == protocol.RunRestored || run.HasResult() {
 		return decision{}, err
 	}
-	votes := run.Losses.Votes
-	if _, isVoter := votes.Voters[c.Member]; !isVoter || votes.Abstentions[c.Member] || run.Losses.isEvaluator(c.Member) {
+	e := &run.Evaluation
+	setsBest := c.BestVersion != nil && (e.BestVersion == nil || *c.BestVersion > *e.BestVersion) && run.isRetained(*c.BestVersion)
+	pauses := c.Pause != nil && c.Pause.Version > e.LastPauseVersion && !run.Paused && run.Ending == ""
+	setsResult := c.Result != nil && run.Ending == protocol.RunFinished && c.Result.LastVersion == run.GetVersion() &&
+		(e.Result == nil || !c.Result.IsUndecided)
+	if !setsBest && !pauses && !setsResult {
 		return decision{}, nil
 	}
-	return newEffect(func(auditor) {
-		if votes.Abstentions == nil {
-			votes.Abstentions = map[uint32]bool{}
+	return newEffect(func(log auditor) {
+		if setsBest {
+			e.BestVersion = new(*c.BestVersion)
 		}
-		votes.Abstentions[c.Member] = true
+		if pauses {
+			run.Paused, e.LastPauseVersion = true, c.Pause.Version
+			log(protocol.AuditRecord{Event: protocol.EventRunPausedByLoss, Run: run.ID, Round: c.Pause.Version, Detail: c.Pause.FormatCause()})
+		}
+		if setsResult {
+			e.Result = new(*c.Result)
+			detail := fmt.Sprintf("version %d", c.Result.Version)
+			if c.Result.IsUndecided {
+				detail = "undecided"
+			}
+			log(protocol.AuditRecord{Event: protocol.EventResultRecorded, Run: run.ID, Round: c.Result.LastVersion, Detail: detail})
+		}
+		if e.Result != nil && e.Result.IsUndecided {
+			e.Result.Version = e.getFallbackVersion()
+		}
 	}), nil
 }
 
-func (l *Losses) isEvaluator(member uint32) (hasReported bool) {
-	for _, evaluations := range l.Reports {
-		if _, hasReported := evaluations[member]; hasReported {
-			return true
-		}
+func (r *Run) isRetained(version uint32) bool {
+	_, err := r.PlanDownload(version, nil)
+	return err == nil
+}
+
+// getRegression returns nil unless most voters find their newest evaluated version clearly worse than the best.
+func (r *Run) getRegression() *protocol.LossRegression {
+	regression := r.GetComparison().FindWarning()
+	if regression != nil {
+		regression.CausedPause = r.Evaluation.LastPauseVersion > regression.ReferenceVersion
 	}
-	_, hasReported = l.Votes.Tally.Baselines[member]
-	return hasReported
-}
-
-// RecordResult makes the result of a finished run final, so that everyone gets the same version.
-// The reports that precede the command select the version, and its own Version is ignored.
-type RecordResult struct {
-	Run protocol.RunID `json:"run"`
-	protocol.RunResult
-}
-
-func (c *RecordResult) computeDecision(s *State, _ *Command) (decision, error) {
-	run, err := s.FindRun(c.Run)
-	if err != nil || !s.IsResultPending(run) || c.LastVersion != run.GetVersion() {
-		return decision{}, err
-	}
-	return newEffect(func(auditor) {
-		run.recordFinalResult()
-	}), nil
-}
-
-func (r *Run) recordFinalResult() {
-	version, isLastUnconfirmed := r.selectFinalResult()
-	r.Losses.Result, r.Losses.IsLastUnconfirmed = &version, isLastUnconfirmed
-}
-
-// IsResultPending reports whether run has finished and needs RecordResult.
-func (s *State) IsResultPending(run *Run) bool {
-	return run == s.GetLastRun() && run.Ending == protocol.RunFinished && run.Losses.Result == nil
+	return regression
 }

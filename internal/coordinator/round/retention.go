@@ -63,30 +63,20 @@ func (r *Run) retainRound(round *Round) {
 	}
 	payloadBase := findBase(r.Settings.PayloadRetention)
 	maps.DeleteFunc(r.Retained.Payloads, func(number uint32, _ []protocol.SavedUpdate) bool { return number <= payloadBase })
-	// Only a version whose loss is final is pinned; the others are within VersionRetention.
-	r.Retained.pruneVersions(findBase(r.Settings.VersionRetention), r.listPinnedVersions()...)
-}
-
-// listPinnedVersions returns the closed versions that may still become the result.
-func (r *Run) listPinnedVersions() []*uint32 {
-	tally := r.Losses.Votes.Tally
-	return []*uint32{new(r.selectFallbackVersion(tally)), tally.AcceptedVersion}
+	r.Retained.pruneVersions(findBase(r.Settings.VersionRetention), r.Evaluation.StartVersion, r.Evaluation.getFallbackVersion())
 }
 
 // archiveRun drops everything that a finished run does not need to export its result, its last and its best version.
 func (r *Run) archiveRun() {
-	r.Losses.Result = new(r.GetResult().Version)
-	votes := r.Losses.Votes
-	r.Losses.closeVersions(r.GetVersion() + 1)
-	r.Losses.Votes = &Votes{}
-	if !votes.Tally.IsMostlyPublic() {
-		r.Losses.Votes.Tally.BestVersion = votes.Tally.BestVersion
-	}
-	r.Losses.finalizeVersions(r.GetVersion() + 1)
+	r.Evaluation.Result = new(r.GetResult())
+	r.closeVersions(r.GetVersion() + 1)
+	clear(r.Evaluation.Voters)
+	clear(r.Evaluation.Reports)
+	clear(r.Evaluation.SampleCounts)
 	clear(r.Retained.Payloads)
 	clear(r.Participants)
 	r.Screening = Screening{}
-	r.Retained.pruneVersions(r.GetVersion(), r.Losses.findBestVersion(), r.Losses.Result)
+	r.Retained.pruneVersions(r.GetVersion(), r.Evaluation.getFallbackVersion(), r.Evaluation.Result.Version)
 }
 
 // findCheckpoint returns the newest version up to limit that has a checkpoint.
@@ -99,17 +89,14 @@ func (r *Retained) findCheckpoint(limit uint32) (version uint32, found bool) {
 	return version, found
 }
 
-// pruneVersions keeps what rebuilds every version from oldest on, and each pinned version that is not nil.
-func (r *Retained) pruneVersions(oldest uint32, pinned ...*uint32) {
+// pruneVersions keeps what rebuilds every version from oldest on, and each pinned version.
+func (r *Retained) pruneVersions(oldest uint32, pinned ...uint32) {
 	base, _ := r.findCheckpoint(oldest)
 	pinnedCheckpoints, pinnedDeltas := map[uint32]bool{}, map[uint32]bool{}
 	for _, version := range pinned {
-		if version == nil {
-			continue
-		}
-		checkpoint, _ := r.findCheckpoint(*version)
+		checkpoint, _ := r.findCheckpoint(version)
 		pinnedCheckpoints[checkpoint] = true
-		for delta := checkpoint + 1; delta <= *version; delta++ {
+		for delta := checkpoint + 1; delta <= version; delta++ {
 			pinnedDeltas[delta] = true
 		}
 	}

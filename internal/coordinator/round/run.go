@@ -6,7 +6,6 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
-	"sparsemerge/internal/learning/regression"
 )
 
 // Run is one fine-tune.
@@ -39,7 +38,7 @@ type Run struct {
 	Participants map[uint32]Participant `json:"participants"`
 	Recipe       recipe.State           `json:"recipe"`
 	Screening    Screening              `json:"screening"`
-	Losses       Losses                 `json:"losses"`
+	Evaluation   Evaluation             `json:"evaluation"`
 
 	// TrainedTime is the total time of the trained rounds, and RecentRoundTimes has the times of the last ones.
 	TrainedTime      time.Duration   `json:"trained_time,omitzero"`
@@ -137,7 +136,7 @@ func (r *Run) changeParticipant(member uint32, change func(participant *Particip
 }
 
 func (r *Run) markFinished(log auditor) {
-	r.Ending = protocol.RunFinished
+	r.Ending, r.Evaluation.Result = protocol.RunFinished, nil
 	log(protocol.AuditRecord{Event: protocol.EventRunFinished, Run: r.ID, Round: r.GetVersion()})
 }
 
@@ -150,8 +149,6 @@ type CreateRun struct {
 	Recipe            recipe.State        `json:"recipe"`
 	CoordinateMap     digest.Digest       `json:"coordinate_map,omitzero"`
 	CoordinateMapSize int64               `json:"coordinate_map_size,omitzero"`
-	// SourceManifest is the manifest of the previous run's result if version 0 equals that, and otherwise zero.
-	SourceManifest digest.Digest `json:"source_manifest,omitzero"`
 }
 
 func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
@@ -166,15 +163,10 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "run %q has just finished, and its result is not final yet; repeat the command", previous.Name)
 	}
 	return newEffect(func(log auditor) {
-		var baselines map[uint32]regression.Baseline
 		if previous != nil {
-			baselines = previous.collectResultBaselines(c.SourceManifest)
 			previous.archiveRun()
 		}
 		s.observeRunCreation()
-		votes := &Votes{Voters: regression.Voters{}, Tally: regression.Tally{
-			IsPrivate: c.Request.Settings.Privacy.IsRequired(), Baselines: map[uint32]regression.Baseline{}, InitialBaselines: baselines,
-		}}
 		s.Runs = append(s.Runs, &Run{
 			ID: c.Request.Run, Name: c.Request.Name, Settings: c.Request.Settings,
 			ParameterCount: c.ParameterCount, Specification: c.Request.Specification, Recipe: c.Recipe,
@@ -182,10 +174,9 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 			Manifests:    []digest.Digest{c.Manifest},
 			Retained:     newRetained(protocol.BlobReference{Digest: c.Request.Checkpoint, Size: c.CheckpointSize}),
 			Participants: map[uint32]Participant{},
-			Losses:       Losses{Reports: map[uint32]reports{}, Votes: votes},
+			Evaluation:   NewEvaluation(),
 		})
-		s.addVoters(s.GetLastRun(), 0)
-		votes.Tally = votes.Tally.RemoveMembers(votes.Voters)
+		s.addVoters(s.GetLastRun())
 		log(protocol.AuditRecord{Event: protocol.EventRunCreated, Run: c.Request.Run, Detail: c.Request.Name})
 	}), nil
 }

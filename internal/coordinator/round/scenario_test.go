@@ -173,8 +173,10 @@ func (s *scenario) runStep() string {
 		})
 	case "control-run":
 		return s.applyCommand(round.Command{ControlRun: &round.ControlRun{Run: run.ID, Action: protocol.RunAction(s.getText("action", ""))}})
+	case "record-best":
+		return s.applyCommand(round.Command{RecordSelection: &round.RecordSelection{Run: run.ID, BestVersion: new(run.GetVersion())}})
 	case "record-result":
-		return s.applyCommand(round.Command{RecordResult: &round.RecordResult{Run: run.ID, RunResult: run.GetResult()}})
+		return s.applyCommand(round.Command{RecordSelection: &round.RecordSelection{Run: run.ID, Result: new(run.GetResult())}})
 	case "restore":
 		backup := s.encodeState()
 		if s.step.HasArg("empty-cluster") {
@@ -328,7 +330,7 @@ func (s *scenario) runQuery() (output string, isQuery bool) {
 		fmt.Fprintf(&text, "base %d, checkpoint %t\n", plan.BaseVersion, plan.Checkpoint.Size > 0)
 	case "show-losses":
 		status := s.state.GetStatus(0).Runs[0]
-		fmt.Fprintf(&text, "%+v\nbest %d\n", status.Losses, *status.BestVersion)
+		fmt.Fprintf(&text, "%+v\n", status.Losses)
 	case "show-audit":
 		for _, record := range s.state.Audit.Pending {
 			fmt.Fprintf(&text, "%d %s member=%d code=%s count=%d\n", record.Sequence, record.Event, record.Member, record.Code, record.Count)

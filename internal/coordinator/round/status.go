@@ -22,7 +22,7 @@ func (s *State) GetStatus(elapsed time.Duration) protocol.Status {
 	}
 	if run := s.GetLastRun(); run != nil {
 		last := &status.Runs[len(status.Runs)-1]
-		last.LastMerge, last.LossRegression = cmp.Or(last.LastMerge, s.Audit.Activity.LastMerge), run.Losses.getRegression()
+		last.LastMerge, last.LossRegression = cmp.Or(last.LastMerge, s.Audit.Activity.LastMerge), run.getRegression()
 	}
 	for _, member := range s.Members {
 		participant := participants[member.ID]
@@ -58,13 +58,14 @@ func (s *State) GetStatus(elapsed time.Duration) protocol.Status {
 func (r *Run) getStatus(elapsed time.Duration) protocol.RunStatus {
 	status := protocol.RunStatus{
 		ID: r.ID, Name: r.Name, State: r.GetState(), Settings: r.Settings, ParameterCount: r.ParameterCount,
-		Version: r.GetVersion(), TrainedRoundCount: r.TrainedRoundCount, Losses: r.Losses.ListPoints(), LastPublication: r.LastPublication,
+		Version: r.GetVersion(), TrainedRoundCount: r.TrainedRoundCount, Losses: r.ListLossPoints(), LastPublication: r.LastPublication,
 	}
 	status.TrainedSeconds, status.Progress = r.TrainedTime.Seconds(), r.GetProgress()
 	result := r.GetResult()
 	status.CurrentLoss, status.ResultVersion, status.IsLastUnconfirmed = findCurrentLoss(status.Losses), result.Version, result.IsLastUnconfirmed
-	if !status.Settings.Privacy.IsRequired() && r.Losses.hasHeldOutRanking() { // A short public text cannot rank versions.
-		status.BestVersion = r.Losses.findBestVersion()
+	status.IsResultUndecided, status.IsResultPublic = result.IsUndecided, result.IsPublic
+	if best := r.Evaluation.BestVersion; best != nil && !status.Settings.Privacy.IsRequired() { // A short public text cannot rank versions.
+		status.BestVersion = new(*best)
 	}
 	if r.LastPublication != nil && r.LastPublication.SavedCount > 0 {
 		status.LastMerge = r.LastPublication

@@ -46,7 +46,7 @@ func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
 		if c.Update.Settings.DurationSeconds != run.Settings.DurationSeconds {
 			run.PlannedRoundCount = 0
 		}
-		run.Settings, run.Ending, run.Losses.Result = c.Update.Settings, "", nil
+		run.Settings, run.Ending, run.Evaluation.Result = c.Update.Settings, "", nil
 		run.SettingsRevision++
 	}), nil
 }

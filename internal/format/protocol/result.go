@@ -5,10 +5,14 @@ const RouteResult Route = "GET /v1/runs/{run}/result"
 
 // RunResult names the version that a run delivers.
 type RunResult struct {
-	// Version is LastVersion, unless that is clearly worse than the best version or IsLastUnconfirmed.
+	// Version is LastVersion or the best version. If IsUndecided, it is the best version or else the start.
 	Version     uint32 `json:"version"`
 	LastVersion uint32 `json:"last_version"`
-	// IsLastUnconfirmed is true if too few members accepted LastVersion. Version is then the newest that enough did.
+	// IsUndecided is true if too few members have compared LastVersion with the start. The run then delivers no version.
+	IsUndecided bool `json:"is_undecided,omitzero"`
+	// IsPublic is true if the versions were compared only on public text, as in a private run.
+	IsPublic bool `json:"is_public,omitzero"`
+	// IsLastUnconfirmed is true if Version is not LastVersion although the members have not rejected that.
 	IsLastUnconfirmed bool `json:"is_last_unconfirmed,omitzero"`
 	// IsPending is true while a finished run awaits evaluations of LastVersion. The client then repeats the request.
 	IsPending bool `json:"is_pending,omitzero"`

@@ -159,26 +159,6 @@ type Withdrawal struct {
 	IsTemporary bool `json:"is_temporary,omitzero"`
 }
 
-// Evaluation is a member's loss on its own held-out data.
-type Evaluation struct {
-	Version  uint32  `json:"version"`
-	Loss     float64 `json:"loss"`
-	BaseLoss float64 `json:"base_loss"` // of the base model without the adapter
-	// IsPublic is true if both losses are of the run's public text, which is all that a private member may report.
-	IsPublic bool `json:"is_public,omitzero"`
-}
-
-// maximumLoss keeps sums of losses finite.
-const maximumLoss = 1e9
-
-// ValidateFields refuses losses that are negative or too large.
-func (e Evaluation) ValidateFields() error {
-	if !isFiniteAndNonNegative(e.Loss) || !isFiniteAndNonNegative(e.BaseLoss) || max(e.Loss, e.BaseLoss) > maximumLoss {
-		return NewRefusal(CodeMalformed, "loss %g and base_loss %g must be between 0 and %g", e.Loss, e.BaseLoss, float64(maximumLoss))
-	}
-	return nil
-}
-
 // StateLoss reports that a member's disk was lost or rolled back.
 type StateLoss struct {
 	LocalSavedRound   uint32 `json:"local_saved_round"`

@@ -57,8 +57,10 @@ type RunStatus struct {
 	BestVersion        *uint32      `json:"best_version,omitempty"`
 	Round              *RoundStatus `json:"round,omitempty"`
 	LastPublication    *Publication `json:"last_publication,omitempty"`
-	// ResultVersion and IsLastUnconfirmed are those of the RunResult.
+	// These four fields are those of the RunResult.
 	ResultVersion     uint32 `json:"result_version"`
+	IsResultUndecided bool   `json:"is_result_undecided,omitzero"`
+	IsResultPublic    bool   `json:"is_result_public,omitzero"`
 	IsLastUnconfirmed bool   `json:"is_last_unconfirmed,omitzero"`
 	// LastMerge is the newest publication that has updates.
 	LastMerge *Publication `json:"last_merge,omitempty"`
@@ -68,21 +70,6 @@ type RunStatus struct {
 	LossRegression *LossRegression `json:"loss_regression,omitempty"`
 }
 
-// LossRegression describes a rise of the members' median loss beyond noise.
-type LossRegression struct {
-	// The regression lasts from FirstVersion to Version.
-	FirstVersion uint32 `json:"first_version"`
-	Version      uint32 `json:"version"`
-	// ReferenceVersion is the last version that lowered the median loss.
-	ReferenceVersion uint32 `json:"reference_version"`
-	// Increase is the median rise of the members' losses from ReferenceVersion to Version.
-	Increase float64 `json:"increase"`
-	// VersionCount counts the consecutive evaluated versions whose rise more than half of the roster reported.
-	VersionCount int `json:"version_count"`
-	// CausedPause is true if the run has paused itself during this regression.
-	CausedPause bool `json:"caused_pause"`
-}
-
 // LossPoint is the robust aggregate of the members' evaluations of one version.
 type LossPoint struct {
 	Version uint32  `json:"version"`
@@ -90,7 +77,7 @@ type LossPoint struct {
 	// Change is Loss minus the loss of the base model.
 	Change      float64 `json:"change"`
 	ReportCount int     `json:"report_count"`
-	// Representative is true when at least half of the roster reported; only such a version can be the best.
+	// Representative is true when at least half of the roster reported.
 	Representative bool `json:"representative"`
 }
 
@@ -298,6 +285,7 @@ const (
 	EventRunCreated      = "run_created"
 	EventRunControlled   = "run_controlled"
 	EventRunFinished     = "run_finished"
+	EventResultRecorded  = "result_recorded"
 	EventPublished       = "version_published"
 	EventRestored        = "backup_restored"
 )
@@ -307,6 +295,6 @@ func ListAuditEvents() []string {
 	return []string{
 		EventRefused, EventRefusalsCounted, EventInvited, EventEnrolled, EventKeyRotated, EventMemberChanged, EventScreened, EventWeightLimited,
 		EventWeightRestored, EventSuspensionEnded, EventStateLoss, EventWithdrawn, EventRejoined, EventRunCreated, EventRunUpdated, EventRunControlled,
-		EventRunPausedByLoss, EventRunFinished, EventPublished, EventRestored, EventCertificatesRevoked,
+		EventRunPausedByLoss, EventRunFinished, EventResultRecorded, EventPublished, EventRestored, EventCertificatesRevoked,
 	}
 }

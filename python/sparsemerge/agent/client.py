@@ -111,9 +111,10 @@ class AgentClient:
         """Returns a task other than `previous`, or None after the long poll. `modes` are flags of the query."""
         return self._poll_message(Task, "/v1/task", previous.id if previous else "", *modes, **options)
 
-    def get_result(self, run_id: str) -> dict[str, Any]:
+    def get_result(self, run_id: str, last_if_undecided: bool = False) -> dict[str, Any]:
         """Waits for the `version` that the run delivers and, unless that is the last one, for its `version_path`."""
-        return self._send_request("GET", "/v1/result", query={"run_id": run_id}, timeout=None)
+        query = {"run_id": run_id} | ({"last_if_undecided": ""} if last_if_undecided else {})
+        return self._send_request("GET", "/v1/result", query=query, timeout=None)
 
     def get_adapter(self, run_id: str, held_version: int | None) -> dict[str, Any]:
         """Waits for the `version` that the run delivers and, unless that is `held_version`, for its `adapter_path`."""
@@ -132,26 +133,26 @@ class AgentClient:
         self, name: str, run_id: str, minimum_version: int, is_needed: Callable[[int], bool]
     ) -> Vector | None:
         """Returns the held "version" or its "start", or None after the long poll. It is empty unless `is_needed`."""
-        query = {"run_id": run_id, "minimum_version": minimum_version}
-        with self._open_response("GET", f"/v1/{name}", query=query) as response:
-            if response.status == HTTPStatus.NO_CONTENT:
-                return None
-            if not is_needed(version := int(response.headers["Sparsemerge-Version"])):
-                return Vector(version, numpy.empty(0))
-            content = numpy.empty(int(response.headers["Content-Length"]), numpy.uint8)
-            if response.readinto(content.data) < content.size:
-                raise HTTPException("the response is truncated")
-        return Vector(version, content.view(numpy.float32))
+        return self._read_vector(f"/v1/{name}", is_needed, query={"run_id": run_id, "minimum_version": minimum_version})
+
+    def get_candidate(self, run_id: str) -> Vector | None:
+        """Waits for the download of an earlier version whose evaluation the cluster needs, or returns None."""
+        with contextlib.suppress(ObsoleteTaskError):
+            return self._read_vector("/v1/candidate", lambda _: True, query={"run_id": run_id}, timeout=None)
+        return None
 
     def submit_delta(self, task: Task, step_count: int, **fields: float) -> None:
         """Submits the file at `task.result_path`. The agent accepts it once, however often this is called."""
         body = {"run_id": task.run_id, "round": task.round, "sequence": task.sequence, "step_count": step_count}
         self._send_request("POST", "/v1/delta", body={**body, **fields})
 
-    def report_evaluation(self, task: Task, loss: float, base_loss: float, is_public: bool = False) -> None:
+    def report_evaluation(
+        self, task: Task, loss: float, base_loss: float, is_public: bool = False, damage: float = 0
+    ) -> None:
         """Reports the loss of `task.version` and of the base model, on held-out or on public text."""
         body = {"run_id": task.run_id, "version": task.version, "loss": loss, "base_loss": base_loss}
-        self._send_request("POST", "/v1/evaluation", body=body | ({"is_public": True} if is_public else {}))
+        optional_fields = {name: value for name, value in {"is_public": is_public, "damage": damage}.items() if value}
+        self._send_request("POST", "/v1/evaluation", body=body | optional_fields)
 
     def withdraw_from_run(self, run_id: str, reason: str) -> None:
         """Returns once the cluster has taken the member out of the roster of the run's later rounds."""
@@ -160,6 +161,17 @@ class AgentClient:
     def get_update(self) -> dict[str, Any]:
         """Returns the `round`, `indices` and `values` of the current or last saved update."""
         return self._send_request("GET", "/v1/update")
+
+    def _read_vector(self, path: str, is_needed: Callable[[int], bool], **options: Any) -> Vector | None:
+        with self._open_response("GET", path, **options) as response:
+            if response.status == HTTPStatus.NO_CONTENT:
+                return None
+            if not is_needed(version := int(response.headers["Sparsemerge-Version"])):
+                return Vector(version, numpy.empty(0))
+            content = numpy.empty(int(response.headers["Content-Length"]), numpy.uint8)
+            if response.readinto(content.data) < content.size:
+                raise HTTPException("the response is truncated")
+        return Vector(version, content.view(numpy.float32))
 
     def _poll_message(
         self, message_type: type[Message], path: str, previous_id: str, *modes: str, **options: Any

@@ -69,7 +69,7 @@ def run_sparse_arm(
         ]
         result = _SparseRun(experiment, cluster, clock, trainers, threads, base_losses, audit).run_rounds()
         if cluster and options.output_directory:
-            cluster.run_command("export", options.output_directory / "adapter")
+            cluster.run_command("export", options.output_directory / "adapter", "--last")
         return result
 
 
@@ -93,6 +93,7 @@ class _SparseRun:
         experiment, options = self.experiment, self.experiment.options
         status = self._wait_for_version(0)
         divergence = self._load_version(status)
+        self._report_evaluations(self.base_losses)  # The cluster compares each version with version 0.
         curve = LearningCurve(experiment, "sparse", None if options.duration_seconds else options.rounds)
         limited_names: set[str] = set()
         while (run := status["runs"][-1])["state"] != "finished":

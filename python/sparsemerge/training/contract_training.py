@@ -52,7 +52,7 @@ def train_on_corpus(
     epsilon: float | None = None,
     are_distinct: bool = False,
 ) -> None:
-    """Trains until `run` finishes, and saves its result in the member's directory.
+    """Trains until `run` finishes, and saves its result in the member's directory unless that is undecided.
 
     A step takes `accumulation_steps` batches in each process. `batch_size` overrides the operator's. `epsilon` is the
     member's own privacy budget. Corpus.list_privacy_units describes `are_distinct`. The main process has
@@ -202,6 +202,8 @@ class _Curves:
 
 
 def _save_adapter(model: PeftModel, settings: TrainerSettings, record: RunRecord, member: Member) -> None:
+    if member.result_version is None:
+        return
     staging_directory = member.directory / STAGING_NAME
     shutil.rmtree(staging_directory, ignore_errors=True)
     model.save_pretrained(staging_directory, save_embedding_layers=False)

@@ -7,6 +7,7 @@ import os
 import shutil
 import time
 from pathlib import Path
+from typing import Any
 
 from sparsemerge.agent.client import ObsoleteTaskError
 from sparsemerge.agent.connection import AgentConnection
@@ -16,6 +17,23 @@ from sparsemerge.training.run_record import RunRecord
 logger = logging.getLogger(__name__)
 
 ADAPTER_NAME, STAGING_NAME = "adapter", "adapter.new"
+
+
+def log_result(run_id: str, result: dict[str, Any]) -> None:
+    """Warns unless the agent's `result` is the last version, selected on held-out contracts."""
+    version, last_version = result["version"], result["last_version"]
+    if result.get("is_undecided"):
+        logger.warning(
+            "the result of run %s is undecided, because too few members have compared version %d with the start; "
+            "the member's adapter is not replaced, but the operator can export any version",
+            run_id,
+            last_version,
+        )
+        return
+    if version != last_version:
+        logger.warning("the result is version %d, because the members did not accept version %d", version, last_version)
+    if result.get("is_public"):
+        logger.warning("the result is unverified on contracts: a private run compares its versions only on public text")
 
 
 def install_adapter(member_directory: Path, record: RunRecord) -> None:
@@ -52,7 +70,7 @@ def _archive_adapter(directory: Path, record: RunRecord | None) -> None:
 
 
 def deliver_result(connection: AgentConnection, run_id: str) -> bool:
-    """Makes `adapter` the result of a replaced run. Returns False, after a warning, if the cluster lacks it."""
+    """Makes `adapter` the result of a replaced run. Returns False, after a warning, if the cluster lacks the run."""
     member_directory = connection.client.member_directory
     held = RunRecord.read_file(member_directory / ADAPTER_NAME)
     held_version = held.version if held and held.run_id == run_id else None
@@ -61,6 +79,7 @@ def deliver_result(connection: AgentConnection, run_id: str) -> bool:
     except ObsoleteTaskError as error:
         logger.warning("the result of run %s is not delivered: %s", run_id, error)
         return False
+    log_result(run_id, result)
     if result["adapter_path"]:
         record = RunRecord.resume_run(member_directory, run_id)
         record.version = result["version"]

@@ -19,6 +19,7 @@ from sparsemerge.agent.evaluation_announcement import announce_evaluation
 from sparsemerge.agent.prefetch import START, VERSION
 from sparsemerge.agent.tensor_files import write_tensors
 from sparsemerge.errors import RunReplacedError, SparsemergeError
+from sparsemerge.training.candidates import CandidateFetcher
 from sparsemerge.training.delta_levels import measure_change, take_levels
 from sparsemerge.training.hardware import release_memory
 from sparsemerge.training.layout import AdapterLayout
@@ -85,8 +86,7 @@ class RoundLoop:
         model: PeftModel,
         layout: AdapterLayout,
         probe_tokens: list[list[int]],
-        public_tokens: list[list[int]],
-        evaluate: Callable[[], float] | None,
+        evaluator: VersionEvaluator,
         privacy: "PrivateTraining | None" = None,
     ) -> None:
         self._agent = agent
@@ -101,7 +101,8 @@ class RoundLoop:
         self._monitor = ModelMonitor(model, layout)
         self._autocast_monitor = AutocastMonitor(model, probe_tokens)
         self._controller = RateController(task_type=model.active_peft_config.task_type)
-        self._evaluator = VersionEvaluator(agent, task, model, public_tokens, evaluate, is_private=bool(privacy))
+        self._evaluator = evaluator
+        self._candidates = CandidateFetcher(agent, task.run_id)
         self._unchanged_round_count = self._token_count = 0
         self._write_seconds = self._check_seconds = 0.0
         self.start_from_task(task)
@@ -120,11 +121,6 @@ class RoundLoop:
     def task(self) -> Task:
         """The newest task."""
         return self._pipeline.task
-
-    @property
-    def losses(self) -> dict[int, float]:
-        """The held-out loss of each version that was evaluated."""
-        return self._evaluator.losses
 
     def __iter__(self) -> Iterator[Round]:
         with (
@@ -158,9 +154,11 @@ class RoundLoop:
             self._pipeline.wait_for_vectors(self.task.version)
             version, values = self._pipeline.take_vectors()[VERSION]
         self._layout.load_values(values)
-        self._agent.announce_preparation()  # The cluster then waits for this report before it selects the result.
+        self._agent.announce_preparation()  # The cluster then waits for these reports before it gives up on the result.
         with self._announce_evaluation():
-            self._evaluator.evaluate_version(version, is_last=True)
+            self._evaluator.evaluate_version(version, is_final=True)
+        for candidate in self._candidates.iterate_candidates():
+            self._evaluate_version(*candidate, is_final=True)
         self.final_version = version
 
     def _finish_step(self, bar: tqdm, current_round: Round) -> bool:
@@ -260,6 +258,8 @@ class RoundLoop:
         }
         self._pipeline.submit_delta(fields, self._newest_version + 1 if is_pipelined else None)
         if VERSION in self._versions:  # After the submission, this cannot delay the upload.
+            if candidate := self._candidates.poll_candidate():
+                self._evaluate_version(*candidate)
             self._evaluate_version(*self._versions.pop(VERSION))
         if not is_pipelined:
             self._pipeline.receive_task()
@@ -296,11 +296,11 @@ class RoundLoop:
             raise SparsemergeError(message)
         logger.warning("%s", message)
 
-    def _evaluate_version(self, version: int, values: torch.Tensor) -> None:
+    def _evaluate_version(self, version: int, values: torch.Tensor, is_final: bool = False) -> None:
         trained_values = self._layout.get_values()
         self._layout.load_values(values)
         with self._announce_evaluation():
-            self._evaluator.evaluate_version(version)
+            self._evaluator.evaluate_version(version, is_final)
         self._layout.load_values(trained_values)
 
     def _announce_evaluation(self) -> contextlib.AbstractContextManager[None]:

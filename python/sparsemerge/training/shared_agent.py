@@ -47,7 +47,7 @@ class SharedAgent:
         self._connection: AgentConnection | None = None
         self._hold = UpdateHold(member_directory)
         self.monitor: ContractMonitor | None = None
-        self._repeat_last_report: Callable[[], None] | None = None
+        self._final_reports: list[Callable[[], None]] = []
         run_on_main(self._open_connection)
 
     def close(self) -> None:
@@ -83,18 +83,24 @@ class SharedAgent:
         self.get_status()
         run_on_main(self._client.announce_preparation)
 
-    def wait_for_result(self, run_id: str) -> dict[str, Any]:
-        """Returns the agent's description of the version that a finished run delivers.
+    def wait_for_result(self, run_id: str, last_if_undecided: bool = False) -> dict[str, Any]:
+        """Returns the agent's description of the version that a finished run delivers."""
+        return run_on_main(
+            lambda: self.request_after_reports(lambda: self._client.get_result(run_id, last_if_undecided))
+        )
 
-        Each attempt follows the loss of the last version, which a restarted agent has lost and a hold cancels.
+    def request_after_reports(self, send_request: Callable[[], Result]) -> Result:
+        """Precedes each attempt by the finished run's losses, which a restarted agent has lost and a hold cancels.
+
+        Only the main process calls it.
         """
 
-        def send_request() -> dict[str, Any]:
-            if self._repeat_last_report:
-                self._repeat_last_report()
-            return self._client.get_result(run_id)
+        def send_requests() -> Result:
+            for repeat_report in self._final_reports:
+                repeat_report()
+            return send_request()
 
-        return run_on_main(lambda: self._repeat_request(send_request))
+        return self._repeat_request(send_requests)
 
     def wait_for_next_run(self, final_task: Task) -> None:
         """Waits until `final_task` is not the last task any more."""
@@ -111,16 +117,18 @@ class SharedAgent:
 
     def wait_for_task(self) -> Task:
         """Returns the first task. training.pipeline gets the later ones."""
-        self._repeat_last_report = None  # The caller may have withdrawn a contract since.
+        self._final_reports.clear()  # The caller may have withdrawn a contract since.
         self._hold.release()
         return self._wait_on_main(lambda: self.get_connection().wait_for_task(None, self.resolve_change))
 
-    def send_losses(self, task: Task, loss: float, base_loss: float, is_awaited: bool, is_public: bool = False) -> None:
+    def send_losses(
+        self, task: Task, loss: float, base_loss: float, is_awaited: bool, is_public: bool = False, damage: float = 0
+    ) -> None:
         """Sends the losses of `task.version` and of the base model to the operator."""
 
         def send_request() -> None:
             with contextlib.suppress(ObsoleteTaskError):
-                self._client.report_evaluation(task, loss, base_loss, is_public)
+                self._client.report_evaluation(task, loss, base_loss, is_public, damage)
 
         def repeat_report(restriction_times: dict[str, int | None]) -> None:
             if self.monitor:  # Its check covers every pattern so far.
@@ -133,8 +141,9 @@ class SharedAgent:
             if self.monitor:
                 self.monitor.check_contracts()
             if is_awaited:
-                self._repeat_last_report = functools.partial(repeat_report, self._list_restriction_times())
+                restriction_times = self._list_restriction_times()
                 send_request()
+                self._final_reports.append(functools.partial(repeat_report, restriction_times))
             else:  # It is not repeated, because a contract could be withdrawn meanwhile.
                 run_in_background(send_request)
 

@@ -36,6 +36,7 @@ class VersionEvaluator:
 
     Attributes:
         losses: The held-out loss of each version that was evaluated.
+        has_sample: Whether there is held-out or public text to evaluate.
     """
 
     def __init__(
@@ -55,6 +56,7 @@ class VersionEvaluator:
         self._is_private = is_private
         has_public_loss = is_private and model.active_peft_config.task_type == "CAUSAL_LM"
         self._public_tokens = public_tokens if has_public_loss else []
+        self.has_sample = bool(evaluate or self._public_tokens)
         self._base_losses: tuple[float, float] | None = None
         self._evaluation_seconds = 0.0
 
@@ -62,10 +64,10 @@ class VersionEvaluator:
         """Returns whether to evaluate `version`, which has just arrived."""
         round_seconds = (time.monotonic() - self._first_time) / max(1, version - self._first_task.version)
         stride = choose_stride(version, self._evaluation_seconds, round_seconds)
-        return bool(self._evaluate or self._public_tokens) and version % stride == 0
+        return self.has_sample and version % stride == 0
 
-    def evaluate_version(self, version: int, is_last: bool = False) -> None:
-        """Evaluates `version`, which the model holds. Only the report of the last version is awaited."""
+    def evaluate_version(self, version: int, is_final: bool = False) -> None:
+        """Evaluates `version`, which the model holds. Only the reports of a finished run, `is_final`, are awaited."""
         if self._base_losses is None:
             with _disable_adapter(self._model):
                 self._base_losses = self._compute_losses()
@@ -80,7 +82,7 @@ class VersionEvaluator:
             loss = min(MAXIMUM_LOSS, loss) if math.isfinite(loss) else MAXIMUM_LOSS
             task = dataclasses.replace(self._first_task, version=version)
             # The cluster knows that every loss of a private run is of public text.
-            self._agent.send_losses(task, loss, base_loss, is_last, is_public=self._is_private and not task.privacy)
+            self._agent.send_losses(task, loss, base_loss, is_final, is_public=self._is_private and not task.privacy)
 
     def _compute_losses(self) -> tuple[float, float]:
         """Returns the held-out and the public loss, or NaN for one that the member lacks."""

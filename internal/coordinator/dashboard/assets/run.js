@@ -20,6 +20,16 @@ function createTile(label, value, detail) {
   return createElement("div", { class: "tile" }, createLine(label), createElement("strong", {}, value), createLine(detail));
 }
 
+function createResultTile(run) {
+  if (!["finished", "restored"].includes(run?.state)) return [];
+  if (run.is_result_undecided) return createTile("Result", "Undecided", "too few members compared the last version with the start");
+  const notes = [
+    ...(run.result_version === run.version ? [] : ["the members did not accept the last version"]),
+    ...(run.is_result_public ? ["unverified: chosen on public text"] : []),
+  ];
+  return notes.length > 0 ? createTile("Result", `Version ${run.result_version}`, notes.join("; ")) : [];
+}
+
 function createLossTile(run) {
   const current = run?.current_loss;
   if (!current) return createTile(getLossLabel(run), "–", "no reports yet");
@@ -43,7 +53,7 @@ export function renderSummary(run, members) {
   updateContent(
     "summary",
     createTile("Version", ...(run ? [run.version, describeProgress(run)] : ["–", "no run yet"])),
-    run && run.result_version !== run.version ? createTile("Result", `Version ${run.result_version}`, run.is_last_unconfirmed ? "too few members confirmed the last version" : "the last version is clearly worse") : [],
+    createResultTile(run),
     createLossTile(run),
     createTile("Active members", formatCount(activeCount), outOfContactCount ? `${outOfContactCount} out of contact` : `of ${formatCount(members.length)} invited`),
     createTile("Largest upload", ...(merge

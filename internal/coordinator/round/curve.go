@@ -1,0 +1,73 @@
+package round
+
+import (
+	"math"
+	"slices"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+// maximumPointCount bounds Evaluation.Curve, and with it the state and the status of a long run.
+const maximumPointCount = 500
+
+// ListLossPoints returns the aggregate of every evaluated version, oldest first.
+func (r *Run) ListLossPoints() []protocol.LossPoint {
+	return r.appendPoints(append([]protocol.LossPoint{}, r.Evaluation.Curve...), r.GetVersion()+1)
+}
+
+// appendPoints aggregates the open versions below limit as the median base loss plus the median change. Members' data differ
+// more than versions do, so the change depends far less on who reported than the loss does. A run without privacy omits the
+// losses on public text.
+func (r *Run) appendPoints(points []protocol.LossPoint, limit uint32) []protocol.LossPoint {
+	e := &r.Evaluation
+	for version := e.FirstOpenVersion; version < limit; version++ {
+		var baseLosses, changes []float64
+		for member, report := range e.Reports {
+			if score, isReported := report.Scores[version]; isReported && e.Voters[member] && (!report.IsPublic || r.Settings.Privacy.IsRequired()) {
+				baseLosses, changes = append(baseLosses, report.BaseLoss), append(changes, score.Loss-report.BaseLoss)
+			}
+		}
+		if len(changes) > 0 {
+			change := computeCenter(changes)
+			points = append(points, protocol.LossPoint{
+				Version: version, Loss: computeCenter(baseLosses) + change, Change: change,
+				ReportCount: len(changes), Representative: 2*len(changes) >= len(e.Voters),
+			})
+		}
+	}
+	return points
+}
+
+// computeCenter returns the middle value, or the mean of the two middle ones.
+func computeCenter(values []float64) float64 {
+	slices.Sort(values)
+	return (values[(len(values)-1)/2] + values[len(values)/2]) / 2
+}
+
+// downsampleCurve removes the points whose neighbors are closest, except that of bestVersion.
+func downsampleCurve(points []protocol.LossPoint, bestVersion uint32) []protocol.LossPoint {
+	for len(points) > maximumPointCount {
+		removedIndex, smallestGap := 0, math.MaxInt
+		for index := 1; index < len(points)-1; index++ {
+			gap := int(points[index+1].Version - points[index-1].Version)
+			if points[index].Representative {
+				gap *= reportWindow
+			}
+			if gap < smallestGap && points[index].Version != bestVersion {
+				removedIndex, smallestGap = index, gap
+			}
+		}
+		points = slices.Delete(points, removedIndex, removedIndex+1)
+	}
+	return points
+}
+
+// findCurrentLoss returns the newest representative point, because only the fastest members may have evaluated a later one.
+func findCurrentLoss(points []protocol.LossPoint) (current *protocol.LossPoint) {
+	for _, point := range points {
+		if current == nil || point.Representative || !current.Representative {
+			current = &point
+		}
+	}
+	return current
+}

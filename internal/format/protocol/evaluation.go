@@ -1,0 +1,60 @@
+package protocol
+
+import "fmt"
+
+// RouteCandidate returns the Candidate of the requesting member.
+const RouteCandidate Route = "GET /v1/runs/{run}/candidate"
+
+const (
+	// DamageLimit is the Evaluation.Damage above which a model is damaged.
+	DamageLimit = 1
+	// maximumLoss keeps sums of losses finite.
+	maximumLoss = 1e9
+)
+
+// Evaluation is a member's loss on its own held-out data. Only evaluations with the same BaseLoss are compared.
+type Evaluation struct {
+	Version  uint32  `json:"version"`
+	Loss     float64 `json:"loss"`
+	BaseLoss float64 `json:"base_loss"` // of the base model without the adapter
+	// IsPublic is true if both losses are of the run's public text, which is all that a private member may report.
+	IsPublic bool `json:"is_public,omitzero"`
+	// Damage measures, on public data, a harm that Loss does not show, such as answers that no longer end.
+	Damage float64 `json:"damage,omitzero"`
+}
+
+// ValidateFields refuses values that are negative or too large.
+func (e Evaluation) ValidateFields() error {
+	for _, value := range []float64{e.Loss, e.BaseLoss, e.Damage} {
+		if !isFiniteAndNonNegative(value) || value > maximumLoss {
+			return NewRefusal(CodeMalformed, "loss %g, base_loss %g and damage %g must be between 0 and %g", e.Loss, e.BaseLoss, e.Damage, float64(maximumLoss))
+		}
+	}
+	return nil
+}
+
+// Candidate names an earlier version that a member must evaluate before its other evaluations count.
+type Candidate struct {
+	// Version is nil if the cluster needs none.
+	Version *uint32 `json:"version,omitempty"`
+}
+
+// LossRegression describes a version that most voters find clearly worse than an earlier one.
+type LossRegression struct {
+	Version          uint32 `json:"version"`
+	ReferenceVersion uint32 `json:"reference_version"`
+	// Increase is the rise of the loss that most voters have reached. It can be negative if IsDamaged.
+	Increase float64 `json:"increase"`
+	// IsDamaged is true if most voters have reported an Evaluation.Damage above DamageLimit.
+	IsDamaged bool `json:"is_damaged,omitzero"`
+	// CausedPause is true if the run has paused itself since ReferenceVersion.
+	CausedPause bool `json:"caused_pause"`
+}
+
+// FormatCause returns one clause that states the regression.
+func (r LossRegression) FormatCause() string {
+	if r.IsDamaged {
+		return fmt.Sprintf("most members find that version %d no longer ends its answers as version %d does", r.Version, r.ReferenceVersion)
+	}
+	return fmt.Sprintf("the members' median loss has regressed by %.3g from version %d to version %d", r.Increase, r.ReferenceVersion, r.Version)
+}

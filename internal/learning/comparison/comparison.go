@@ -1,0 +1,173 @@
+// Package comparison selects a run's best version, its pauses and its result from the members' paired evaluations.
+//
+// A member compares only its own scores on one sample, and every share is of all voters, so a missing score supports no
+// side. The functions are pure. Only their results are replicated, so a change to them affects no stored log.
+package comparison
+
+import (
+	"slices"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+// journal/paired-evaluation.md has the reasons for these constants.
+const (
+	// The result's loss may exceed the best version's by resultTolerance of the base loss, but at most by
+	// improvementTolerance of the best version's improvement over the base model.
+	resultTolerance, improvementTolerance = 0.004, 0.03
+	// A rise of more than these fractions of the base loss is a warning, or counts towards a pause.
+	warningTolerance, pauseTolerance = 0.01, 0.04
+	// publicTolerance is the lower bound of those tolerances on public text, whose noise all members share.
+	publicTolerance = 0.02
+	// pauseScoreCount is the number of a member's consecutive scores that must have risen for a pause.
+	pauseScoreCount = 3
+)
+
+// Comparison is the evidence on one run.
+type Comparison struct {
+	// Reports has an entry for each voter, which is zero if it has not reported.
+	Reports map[uint32]Report
+	// BestVersion is StartVersion until another version is selected.
+	StartVersion, BestVersion uint32
+	// IsPrivate makes losses on public text count. In another run, healthy training can raise them.
+	IsPrivate bool
+}
+
+type vote int
+
+const (
+	voteMissing vote = iota
+	voteAccept
+	voteReject
+)
+
+func (c Comparison) hasRelevantLoss(report Report) bool {
+	return c.IsPrivate || !report.IsPublic
+}
+
+// isWorse reports whether version has more damage than reference, or a loss that is higher by more than tolerance.
+func (c Comparison) isWorse(report Report, version, reference uint32, tolerance float64) bool {
+	score, referenceScore := report.Scores[version], report.Scores[reference]
+	return score.Damage > max(protocol.DamageLimit, referenceScore.Damage) ||
+		(c.hasRelevantLoss(report) && score.Loss > referenceScore.Loss+tolerance)
+}
+
+// castVote accepts version if it is no worse than the start, and within getTolerance of the best version.
+func (c Comparison) castVote(report Report, version uint32, getTolerance func(report Report, reference uint32) float64) vote {
+	_, hasVersion := report.Scores[version]
+	_, hasStart := report.Scores[c.StartVersion]
+	reference, hasReference := report.findReference(c.BestVersion)
+	switch {
+	case !hasVersion || !hasReference:
+		return voteMissing
+	case c.isWorse(report, version, reference, getTolerance(report, reference)), hasStart && c.isWorse(report, version, c.StartVersion, 0):
+		return voteReject
+	case hasStart && c.hasRelevantLoss(report):
+		return voteAccept
+	}
+	return voteMissing
+}
+
+func getZeroTolerance(Report, uint32) float64 { return 0 }
+
+func getResultTolerance(report Report, reference uint32) float64 {
+	if report.IsPublic {
+		return publicTolerance * report.BaseLoss
+	}
+	return min(resultTolerance*report.BaseLoss, improvementTolerance*max(0, report.BaseLoss-report.Scores[reference].Loss))
+}
+
+func (c Comparison) countReports(isMatch func(Report) bool) (count int) {
+	for _, report := range c.Reports {
+		if isMatch(report) {
+			count++
+		}
+	}
+	return count
+}
+
+func (c Comparison) isMajority(isMatch func(Report) bool) bool {
+	return 2*c.countReports(isMatch) > len(c.Reports)
+}
+
+// SelectBestVersion takes candidates in ascending order, and makes each the best if most voters find it no worse than
+// the start and the best so far. isSelected is false if none is.
+func (c Comparison) SelectBestVersion(candidates []uint32) (bestVersion uint32, isSelected bool) {
+	for _, version := range candidates {
+		if version >= c.BestVersion && c.isMajority(func(report Report) bool { return c.castVote(report, version, getZeroTolerance) == voteAccept }) {
+			c.BestVersion, isSelected = version, true
+		}
+	}
+	return c.BestVersion, isSelected
+}
+
+// SelectResult returns lastVersion if most voters accept it, and BestVersion if at least half reject it. The two exclude
+// each other, and one holds once every voter has voted.
+func (c Comparison) SelectResult(lastVersion uint32) (version uint32, isDecided bool) {
+	if c.isMajority(func(report Report) bool { return c.castVote(report, lastVersion, getResultTolerance) == voteAccept }) {
+		return lastVersion, true
+	}
+	rejectionCount := c.countReports(func(report Report) bool { return c.castVote(report, lastVersion, getResultTolerance) == voteReject })
+	return c.BestVersion, rejectionCount > 0 && 2*rejectionCount >= len(c.Reports)
+}
+
+// HasVoted reports whether member has accepted or rejected lastVersion.
+func (c Comparison) HasVoted(member, lastVersion uint32) bool {
+	return c.castVote(c.Reports[member], lastVersion, getResultTolerance) != voteMissing
+}
+
+// FindMissingVersion returns the best version or the start if member needs a score of it in order to vote. Until the run
+// isFinished, a download is worthwhile only while the voters that have such a score are no majority.
+func (c Comparison) FindMissingVersion(member uint32, isFinished bool) (version uint32, isMissing bool) {
+	own := c.Reports[member]
+	if own.Scores == nil || !c.hasRelevantLoss(own) {
+		return 0, false
+	}
+	for _, version := range []uint32{c.BestVersion, c.StartVersion} {
+		hasScore := func(report Report) bool { _, isFound := report.findReference(version); return isFound }
+		if !hasScore(own) && (isFinished || !c.isMajority(hasScore)) {
+			return version, true
+		}
+	}
+	return 0, false
+}
+
+// FindWarning returns nil unless the newest score of most voters is clearly worse than that of the best version.
+func (c Comparison) FindWarning() *protocol.LossRegression {
+	return c.findRegression(c.BestVersion, 1, warningTolerance)
+}
+
+// FindPause returns nil unless the newest pauseScoreCount scores of most voters are far worse than that of the best
+// version, or of lastPauseVersion if that is newer. A resumed run therefore pauses again only if it gets worse still.
+func (c Comparison) FindPause(lastPauseVersion uint32) *protocol.LossRegression {
+	return c.findRegression(max(c.BestVersion, lastPauseVersion), pauseScoreCount, pauseTolerance)
+}
+
+// findRegression returns the version and the rise that most voters have reached, so a minority can raise neither.
+func (c Comparison) findRegression(referenceVersion uint32, scoreCount int, tolerance float64) *protocol.LossRegression {
+	if c.IsPrivate {
+		tolerance = max(tolerance, publicTolerance)
+	}
+	var versions []uint32
+	var rises []float64
+	damagedCount := 0
+	for _, report := range c.Reports {
+		reference, hasReference := report.findReference(referenceVersion)
+		newest := report.listNewestVersions(scoreCount)
+		isUnchanged := func(version uint32) bool { return !c.isWorse(report, version, reference, tolerance*report.BaseLoss) }
+		if hasReference && newest[0] > referenceVersion && !slices.ContainsFunc(newest, isUnchanged) {
+			version := slices.Max(newest)
+			versions, rises = append(versions, version), append(rises, report.Scores[version].Loss-report.Scores[reference].Loss)
+			if report.Scores[version].Damage > protocol.DamageLimit {
+				damagedCount++
+			}
+		}
+	}
+	index := len(versions) - 1 - len(c.Reports)/2
+	if index < 0 {
+		return nil
+	}
+	slices.Sort(versions)
+	slices.Sort(rises)
+	return &protocol.LossRegression{Version: versions[index], ReferenceVersion: referenceVersion, Increase: rises[index], IsDamaged: 2*damagedCount > len(c.Reports)}
+}

@@ -1,0 +1,264 @@
+package comparison
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+const baseLoss = 2.6
+
+// losses maps a version to one member's loss. It is nil for a member that has not reported.
+type losses map[uint32]float64
+
+func createComparison(bestVersion uint32, groups ...[]losses) Comparison {
+	c := Comparison{Reports: map[uint32]Report{}, BestVersion: bestVersion}
+	for index, memberLosses := range slices.Concat(groups...) {
+		c.Reports[uint32(index)] = Report{}
+		for version, loss := range memberLosses {
+			c.addScore(uint32(index), version, Score{Loss: loss})
+		}
+	}
+	return c
+}
+
+func repeatMember(count int, memberLosses losses) []losses {
+	return slices.Repeat([]losses{memberLosses}, count)
+}
+
+func (c Comparison) addScore(member, version uint32, score Score) {
+	if c.Reports[member].Scores == nil {
+		c.Reports[member] = Report{BaseLoss: baseLoss, Scores: map[uint32]Score{}}
+	}
+	c.Reports[member].Scores[version] = score
+}
+
+func (c Comparison) markPublic(memberCount uint32) {
+	for member := range memberCount {
+		report := c.Reports[member]
+		report.IsPublic = true
+		c.Reports[member] = report
+	}
+}
+
+// requireResult takes -1 for an undecided result. The last version is 9.
+func requireResult(t *testing.T, expected int, c Comparison) {
+	t.Helper()
+	version, isDecided := c.SelectResult(9)
+	require.Equal(t, expected >= 0, isDecided)
+	if isDecided {
+		require.EqualValues(t, expected, version)
+	}
+}
+
+func TestResultNeedsPairedScoresOfHalfOfTheVoters(t *testing.T) {
+	better, worse := losses{0: 2.5, 5: 2.2, 9: 2.1}, losses{0: 2.5, 5: 2.2, 9: 2.4}
+	for name, test := range map[string]struct {
+		groups   [][]losses
+		expected int
+	}{
+		"a majority accepts":                    {[][]losses{repeatMember(3, better), repeatMember(2, worse)}, 9},
+		"a majority rejects":                    {[][]losses{repeatMember(2, better), repeatMember(3, worse)}, 5},
+		"a tie keeps the best":                  {[][]losses{repeatMember(2, better), repeatMember(2, worse)}, 5},
+		"half accept and half are silent":       {[][]losses{repeatMember(4, better), repeatMember(4, nil)}, -1},
+		"three of eight reject":                 {[][]losses{repeatMember(3, worse), repeatMember(5, nil)}, -1},
+		"two accept and one rejects of five":    {[][]losses{repeatMember(2, better), {worse}, repeatMember(2, nil)}, -1},
+		"one accepts and two reject of five":    {[][]losses{{better}, repeatMember(2, worse), repeatMember(2, nil)}, -1},
+		"nobody reports":                        {[][]losses{repeatMember(3, nil)}, -1},
+		"there are no voters":                   {nil, -1},
+		"nobody has evaluated the last version": {[][]losses{repeatMember(3, losses{0: 2.5, 5: 2.2, 8: 2.1})}, -1},
+		"most lack the start":                   {[][]losses{{better}, repeatMember(2, losses{5: 2.2, 9: 2.1})}, -1},
+		"a rejection does not need the start":   {[][]losses{{better}, repeatMember(2, losses{5: 2.2, 9: 2.4})}, 5},
+		"slow members have skipped the best":    {[][]losses{repeatMember(3, losses{0: 2.5, 4: 2.25, 9: 2.4})}, 5},
+		"a rise within the tolerance":           {[][]losses{{{0: 2.5, 5: 2.2, 9: 2.21}}}, 9},
+		"a rise beyond the tolerance":           {[][]losses{{{0: 2.5, 5: 2.2, 9: 2.211}}}, 5},
+		"a rise beyond 3% of a small gain":      {[][]losses{{{0: 2.6, 5: 2.5, 9: 2.504}}}, 5},
+		"no tolerance above the start":          {[][]losses{{{0: 2.2, 5: 2.2, 9: 2.201}}}, 5},
+	} {
+		t.Run(name, func(t *testing.T) { requireResult(t, test.expected, createComparison(5, test.groups...)) })
+	}
+}
+
+func TestDamageBeforeTheFirstEvaluationOfMostMembersIsNotSelected(t *testing.T) {
+	c := createComparison(0, repeatMember(2, losses{0: 2.1, 8: 2.4, 9: 2.39}), repeatMember(3, losses{8: 2.4, 9: 2.39}))
+	_, isSelected := c.SelectBestVersion([]uint32{0, 8, 9})
+	require.False(t, isSelected)
+	requireResult(t, -1, c)
+	version, isMissing := c.FindMissingVersion(4, true)
+	require.True(t, isMissing)
+	c.addScore(4, version, Score{Loss: 2.1})
+	requireResult(t, 0, c)
+}
+
+func TestMissingVersionsAreRequestedDuringARunOnlyIfMostVotersLackThem(t *testing.T) {
+	complete, late := losses{0: 2.5, 5: 2.2}, losses{8: 2.1}
+	c := createComparison(5, []losses{late, nil}, repeatMember(3, complete))
+	_, isMissing := c.FindMissingVersion(0, false)
+	require.False(t, isMissing)
+	_, isMissing = c.FindMissingVersion(1, true)
+	require.False(t, isMissing, "a member without a report does not evaluate")
+
+	c = createComparison(5, repeatMember(3, late), repeatMember(2, complete))
+	var requested []uint32
+	for version, isMissing := c.FindMissingVersion(0, false); isMissing; version, isMissing = c.FindMissingVersion(0, false) {
+		requested = append(requested, version)
+		c.addScore(0, version, Score{Loss: 2.3})
+	}
+	require.Equal(t, []uint32{5, 0}, requested)
+}
+
+func TestLossOnPublicTextCountsOnlyInAPrivateRun(t *testing.T) {
+	for _, test := range []struct {
+		lastLoss        float64
+		expectedPrivate int
+	}{{2.1, 9}, {2.25, 9}, {2.26, 5}} {
+		c := createComparison(5, repeatMember(3, losses{0: 2.5, 5: 2.2, 9: test.lastLoss}))
+		c.markPublic(2)
+		requireResult(t, -1, c)
+		c.markPublic(3)
+		c.IsPrivate = true
+		requireResult(t, test.expectedPrivate, c)
+	}
+}
+
+func TestDamageOutweighsALowerLoss(t *testing.T) {
+	for _, test := range []struct {
+		startDamage, damage float64
+		isRejected          bool
+	}{{0, 1, false}, {0, 1.1, true}, {3, 2.9, false}, {3, 3.1, true}} {
+		c := createComparison(0, repeatMember(3, nil))
+		for member := range uint32(3) {
+			c.addScore(member, 0, Score{Loss: 2.5, Damage: test.startDamage})
+			for _, version := range []uint32{7, 8, 9} {
+				c.addScore(member, version, Score{Loss: 2, Damage: test.damage})
+			}
+		}
+		bestVersion, _ := c.SelectBestVersion([]uint32{0, 7, 8, 9})
+		result, isDecided := c.SelectResult(9)
+		require.True(t, isDecided)
+		require.Equal(t, []bool{test.isRejected, test.isRejected, test.isRejected}, []bool{bestVersion == 0, result == 0, c.FindPause(0) != nil}, "%+v", test)
+	}
+}
+
+// simulateRun follows a run that is resumed after each pause. getLoss returns false for a skipped version.
+func simulateRun(voterCount, versionCount uint32, getLoss func(member, version uint32) (float64, bool)) (c Comparison, pauses []uint32) {
+	c = createComparison(0, repeatMember(int(voterCount), nil))
+	var lastPauseVersion uint32
+	for version := range versionCount {
+		for member := range voterCount {
+			if loss, isReported := getLoss(member, version); isReported {
+				c.addScore(member, version, Score{Loss: loss})
+			}
+			c.Reports[member].PruneScores(version, 0, c.BestVersion, lastPauseVersion)
+		}
+		c.BestVersion, _ = c.SelectBestVersion([]uint32{version})
+		if pause := c.FindPause(lastPauseVersion); pause != nil {
+			pauses, lastPauseVersion = append(pauses, version), pause.Version
+		}
+	}
+	return c, pauses
+}
+
+func TestThreeRegressedScoresPause(t *testing.T) {
+	for name, test := range map[string]struct {
+		changes  []float64
+		expected []uint32
+	}{
+		"jump":                       {[]float64{0, -0.4, 1.2, 1.2, 1.2}, []uint32{4}},
+		"drift":                      {[]float64{0, -0.4, -0.34, -0.28, -0.22, -0.16}, []uint32{5}},
+		"worse than the start":       {[]float64{0, 0.3, 0.3, 0.3}, []uint32{3}},
+		"from a poor version 0":      {[]float64{2, 1.9, 1.8, 1.7, 1.6}, nil},
+		"interrupted by a recovery":  {[]float64{0, 1, 1, 0, 1, 1}, nil},
+		"within the tolerance":       {[]float64{0, -0.4, -0.3, -0.3, -0.3}, nil},
+		"recovering after the pause": {[]float64{0, 1, 1, 1, 0.9, 0.8, 0.7, 0.6}, []uint32{3}},
+		"growing after the pause":    {[]float64{0, 1, 1, 1, 2, 2, 2}, []uint32{3, 6}},
+		"second regression":          {[]float64{0, 1, 1, 1, 0, 0.5, 0.5, 0.5}, []uint32{3, 7}},
+	} {
+		_, pauses := simulateRun(5, uint32(len(test.changes)), func(_, version uint32) (float64, bool) { return baseLoss + test.changes[version], true })
+		require.Equal(t, test.expected, pauses, name)
+	}
+}
+
+// The noise is that of the run with 400 members: 0.013 per report, and 0.003 per version.
+func TestAlmostHalfOfTheVotersCannotPauseAPlateau(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, voterCount := range []uint32{3, 7, 51, 101} {
+		for range 20 {
+			var versionNoise float64
+			_, pauses := simulateRun(voterCount, 40, func(member, version uint32) (float64, bool) {
+				if member == 0 {
+					versionNoise = 0.003 * random.NormFloat64()
+				}
+				if member < voterCount/2 {
+					return baseLoss + float64(version), true
+				}
+				return 2.2 + versionNoise + 0.013*random.NormFloat64(), true
+			})
+			require.Empty(t, pauses, "%d voters", voterCount)
+		}
+	}
+}
+
+// The honest members agree, but evaluate at different intervals. The others report at random, or not at all.
+func TestMinorityNeitherSelectsNorHidesDamage(t *testing.T) {
+	const lastVersion = 32
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 300 {
+		voterCount := 1 + random.Uint32N(12)
+		hostileCount, firstDamaged, slope := (voterCount-1)/2, 1+random.Uint32N(2*lastVersion), random.NormFloat64()/20
+		c, pauses := simulateRun(voterCount, lastVersion+1, func(member, version uint32) (float64, bool) {
+			if member < hostileCount {
+				return baseLoss + slope*float64(version) + random.Float64()/10, version == 0 || random.IntN(4) > 0
+			}
+			loss := 2.3 + 0.02*float64(member) - 0.01*float64(version)
+			if version >= firstDamaged {
+				loss += 0.5
+			}
+			return loss, version%(1<<(member%3)) == 0
+		})
+		result, isDecided := c.SelectResult(lastVersion)
+		require.True(t, isDecided)
+		require.Less(t, result, firstDamaged)
+		if firstDamaged > lastVersion {
+			require.EqualValues(t, lastVersion, result)
+			require.Empty(t, pauses)
+		} else {
+			require.GreaterOrEqual(t, result, (firstDamaged-1)/4*4, "every honest member has accepted that version")
+			require.True(t, len(pauses) > 0 || firstDamaged > lastVersion-8)
+		}
+	}
+}
+
+// The file has the held-out losses that 400 real trainers logged in docs/full-size-run.md, by version and member.
+// They fall with small rises at versions 9 and 11, and rise by up to 2% after version 14. Only 265 have version 0.
+func TestTheFullSizeRunWarnsAndDeliversAVersionBeforeItsRise(t *testing.T) {
+	file, err := os.Open("testdata/full_size_run.json.gz")
+	require.NoError(t, err)
+	defer file.Close()
+	content, err := gzip.NewReader(file)
+	require.NoError(t, err)
+	var versions []map[uint32]protocol.Evaluation
+	require.NoError(t, json.NewDecoder(content).Decode(&versions))
+	c := createComparison(0, repeatMember(401, nil))
+	delete(c.Reports, 0) // Member ids start at 1.
+	for version, evaluations := range versions {
+		for member, evaluation := range evaluations {
+			if c.Reports[member].Scores == nil {
+				c.Reports[member] = Report{BaseLoss: evaluation.BaseLoss, Scores: map[uint32]Score{}}
+			}
+			c.addScore(member, uint32(version), Score{Loss: evaluation.Loss})
+		}
+		c.BestVersion, _ = c.SelectBestVersion([]uint32{uint32(version)})
+		require.Equal(t, 17 <= version && version <= 19, c.FindWarning() != nil, "warning at version %d", version)
+	}
+	result, isDecided := c.SelectResult(20)
+	require.True(t, isDecided)
+	require.EqualValues(t, 13, result)
+}

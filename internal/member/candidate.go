@@ -1,0 +1,71 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/protocol"
+)
+
+const (
+	routeCandidate protocol.Route = "GET /v1/candidate"
+	// candidatePollInterval is the time after which a download checks again that the cluster needs it.
+	candidatePollInterval = 2 * time.Second
+)
+
+var errCandidateObsolete = errors.New("the cluster no longer needs an earlier version from this member")
+
+// GetCandidate returns an earlier version that the trainer must evaluate, or no values.
+func (c *TrainerClient) GetCandidate(ctx context.Context, run protocol.RunID) (vector Vector, err error) {
+	err = c.sendRequest(ctx, routeCandidate, "?run_id="+run.String(), nil, &vector)
+	return vector, err
+}
+
+//nolint:nilnil // No candidate is a regular result.
+func (a *agent) handleCandidate(request *http.Request) (any, error) {
+	run, err := parseRunID(request)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	if err := a.waitForEvaluations(ctx); err != nil {
+		return nil, err
+	}
+	candidate, err := a.cluster.GetCandidate(ctx, run)
+	if errors.Is(err, client.ErrUnknownRoute) { // The coordinators are upgraded one at a time.
+		return nil, nil
+	}
+	if err != nil || candidate.Version == nil {
+		return nil, convertMissingRun(run, err)
+	}
+	go a.watchCandidate(ctx, run, cancel)
+	a.logger.Info("downloading a version for evaluation", "version", *candidate.Version)
+	version, err := a.downloadEarlierVersion(ctx, run, *candidate.Version)
+	if errors.Is(context.Cause(ctx), errCandidateObsolete) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, convertMissingRun(run, err)
+	}
+	vector := &startPoint{version: *candidate.Version, weights: newSharedVector(version.Values)}
+	vector.weights.addReader()
+	return vector, nil
+}
+
+// watchCandidate cancels a download, which can take minutes, once the other members' evaluations suffice.
+func (a *agent) watchCandidate(ctx context.Context, run protocol.RunID, cancel context.CancelCauseFunc) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(candidatePollInterval):
+		}
+		if candidate, err := a.cluster.GetCandidate(ctx, run); err == nil && candidate.Version == nil {
+			cancel(errCandidateObsolete)
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package operator_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/member"
+	"sparsemerge/internal/operator"
+)
+
+// submitLosses reports the newest version for each firm whose loss is not 0.
+func (c *consortium) submitLosses(firms []*firm, losses ...float64) {
+	run := c.getRun()
+	for index, loss := range losses {
+		if loss > 0 {
+			c.submitLoss(firms[index], c.waitForTask(firms[index], run), loss)
+		}
+	}
+}
+
+func (c *consortium) trainWithoutLosses(firms []*firm) protocol.RunStatus {
+	return c.completeRound(firms, func(index int, task *member.Task) { c.submitDelta(firms[index], task, index) })
+}
+
+func (c *consortium) stopAgents(firms []*firm) {
+	for _, stopped := range firms {
+		require.NoError(c.t, stopped.agent.StopProcess())
+	}
+}
+
+func TestContinuedRunWithHalfOfItsTrainersStoppedDeliversNoWorseVersion(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(8)
+	c.writeAdapter("initial")
+	c.createRun("initial", "rounds=1")
+	c.trainWithLosses(firms, slices.Repeat([]float64{4}, 8)...)
+	c.submitLosses(firms, slices.Repeat([]float64{3}, 8)...)
+	c.runCommand("export", "first")
+
+	c.runCommand("run", "continue", "--rounds=3", "--set=quorum_percent=50")
+	c.submitLosses(firms, 3, 3, 3)
+	c.trainWithoutLosses(firms[4:])
+	c.stopAgents(firms[4:])
+	for range 2 {
+		c.submitLosses(firms, 3.2, 3.2, 3.2)
+		c.trainWithoutLosses(firms[:4])
+	}
+	c.submitLosses(firms, 3.2, 3.2, 3.2)
+	c.stopAgents(firms[1:4])
+	c.expectError(4, "--version 0 is no worse than the start", "export", "second")
+	require.Contains(t, listWarnings(c.getReport()), "result_undecided")
+	require.Contains(t, c.runCommand("audit"), "undecided")
+
+	require.Contains(t, c.runCommand("run", "continue"), "from version 0")
+	require.Equal(t, c.readAdapter("first"), c.readVersion(firms[0]))
+}
+
+func TestResultWithoutAMajorityIsUndecided(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ firstLosses, laterLosses []float64 }{
+		"damage precedes the first report of most members": {[]float64{3, 3}, []float64{3.5, 3.5, 3.5, 3.5, 3.5}},
+		"two accept, one rejects and two are silent":       {[]float64{3, 3, 3}, []float64{2, 2, 9}},
+		"one accepts, two reject and two are silent":       {[]float64{3, 3, 3}, []float64{2, 9, 9}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startConsortium(t, 0)
+			firms := c.inviteFirms(5)
+			c.writeAdapter("initial")
+			c.createRun("initial", "rounds=2")
+			c.submitLosses(firms, test.firstLosses...)
+			for range 2 {
+				c.trainWithoutLosses(firms)
+				c.submitLosses(firms, test.laterLosses...)
+			}
+			c.stopAgents(firms[1:])
+			c.expectError(4, "undecided", "export", "result")
+			c.expectError(4, "does not exist", "run", "continue", "--version=3")
+			c.runCommand("export", "last", "--last")
+			c.runCommand("run", "continue", "--last")
+			require.Equal(t, c.readAdapter("last"), c.readVersion(firms[0]))
+		})
+	}
+}
+
+func TestMembersThatReturnAfterTheTimeoutDecideTheResult(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	c.createRun("initial", "rounds=1")
+	c.trainWithLosses(firms, 3)
+	c.stopAgents(firms)
+	c.expectError(4, "undecided", "export", "result")
+
+	c.submitLosses([]*firm{c.startAgent("firm-0")}, 2)
+	require.EqualValues(t, 1, runJSON[operator.Export](c.shell, "export", "result").Version)
+	c.findLeader().KillProcess()
+	require.EqualValues(t, 1, runJSON[operator.Export](c.shell, "export", "result", "--force").Version)
+}
+
+func TestRestoreDeliversNoOtherVersionThanTheOriginalCluster(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	c.createRun("initial", "rounds=2")
+	c.trainWithLosses(firms, 3.5)
+	c.trainWithLosses(firms, 3)
+	c.runCommand("cluster", "backup", "backup")
+	c.submitLosses(firms, 2.5)
+	require.EqualValues(t, 2, runJSON[operator.Export](c.shell, "export", "original").Version)
+
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "backup")
+	c.expectError(4, "--version 1 is no worse than the start", "export", "restored")
+}
+
+// The second member's loss is 2.5% above a lucky first report.
+func TestFalseReportsOfAMinorityAndNoiseDoNotPauseAPlateau(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(3)
+	c.writeAdapter("initial")
+	c.createRun("initial")
+	c.trainWithLosses(firms, 3, 2.9, 3)
+	for version := range 6 {
+		require.Equal(t, protocol.RunRunning, c.trainWithLosses(firms, 4+float64(version), 3, 3).State)
+	}
+}
