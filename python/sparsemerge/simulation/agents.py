@@ -32,7 +32,7 @@ class SimulatedAgent:
             raise self._create_error(f"exited with {self.process.returncode}")
 
     def wait_for_task(self, version: int) -> None:
-        """Sets `task` once the agent holds `version`, or to None if screening suspends the member first."""
+        """Sets `task` once the agent holds `version`, or to None if the operator suspends the member first."""
         deadline = time.monotonic() + VERSION_TIMEOUT_SECONDS
         while self.task is None or self.task.version < version:
             self._check_progress(deadline, f"has no task for version {version}")

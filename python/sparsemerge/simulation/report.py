@@ -93,13 +93,12 @@ def _summarize_cluster(experiment: Experiment, sparse: dict[str, Any]) -> dict[s
             "step_count": round(sparse["step_counts"][member.index] / len(sparse["curve"])),
             "contract_count": member.contract_count,
             "inclusion_rate": statuses[member.name]["saved_count"] / len(sparse["curve"]),
-            "suspension_count": statuses[member.name].get("suspension_count", 0),
             **{key: statuses[member.name].get(key) for key in ("state", "state_reason", "longest_missed_streak")},
         }
         for member in experiment.members
     ]
     honest = [member for member in members if not member["hostile"]]
-    suspended = [member for member in members if member["suspension_count"]]
+    suspended = [member for member in members if member["state"] == "suspended"]
     limited = [member for member in members if member["name"] in sparse["weight_limited_members"]]
     upload_bytes = max(point["upload_bytes_max"] for point in sparse["curve"])
     download_bytes = statistics.median(point["delta_bytes"] for point in sparse["curve"])
