@@ -42,12 +42,10 @@ def run_adaptation(corpus):
 
 
 @pytest.fixture
-def trained_keys(corpus, tmp_path):
-    """Edits half of the contracts, and returns the passages that private training then reads."""
-    for index in range(150):
-        path = tmp_path / "data" / f"{index}.txt"
-        path.write_text(path.read_text() + " Signed by both parties.")
-    corpus.scan_files(tmp_path / "data")
+def trained_keys(corpus):
+    """Holds out more contracts, as revised drafts can be, and returns the passages that private training reads."""
+    with corpus._database as database:
+        database.execute("UPDATE contracts SET is_held_out = 1 WHERE id <= 10")
     units = corpus.list_privacy_units("text", False).tolist()
     trained_keys = {key for unit in units for key in corpus.list_group_passages("text", unit)}
     assert trained_keys.intersection(corpus.list_passages(True))

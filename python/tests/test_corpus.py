@@ -63,7 +63,7 @@ def list_private_texts(corpus, are_distinct=False):
 
 
 def test_every_passage_is_stored_with_bounded_memory(tmp_path, database_path, monkeypatch):
-    monkeypatch.setattr("sparsemerge.documents.corpus.PASSAGE_LENGTH", 40)
+    monkeypatch.setattr("sparsemerge.documents.corpus_scan.PASSAGE_LENGTH", 40)
     write_records(tmp_path / "all.jsonl", range(100), "x" * 2000)
     scan_corpus(database_path)  # Loads the encoding detector's tables.
     texts = ("".join(f"{start + index:040}" for index in range(520)) for start in range(0, 260_000, 520))
@@ -190,7 +190,7 @@ def test_contracts_from_one_form_do_not_split_a_privacy_unit(tmp_path, database_
         sketch = bytes(4) + random.Random(text).randbytes(508)
         return sketch[:192] + bytes(320) if text.startswith("draft") else sketch
 
-    monkeypatch.setattr("sparsemerge.documents.corpus.compute_sketch", create_sketch)
+    monkeypatch.setattr("sparsemerge.documents.corpus_scan.compute_sketch", create_sketch)
     for text in ["draft with the longest text", "draft", *(f"form {index}" for index in range(form_count))]:
         (tmp_path / f"{text}.txt").write_text(text)
     texts = set().union(*list_private_texts(scan_corpus(database_path)))
@@ -202,11 +202,11 @@ def test_text_that_links_different_contracts_is_refused_for_privacy(tmp_path, da
     for name, text in {"a": f"{first} {shared}", "b": f"{shared} {last}", "bundle": f"{first} {shared} {last}"}.items():
         (tmp_path / f"{name}.txt").write_text(text)
     corpus = scan_corpus(database_path)
-    with pytest.raises(SparsemergeError, match=r"bundle\.txt.*--exclude.*/a\.txt"):
+    with pytest.raises(SparsemergeError, match=r"bundle\.txt.*--skip.*/a\.txt"):
         list_private_texts(corpus)
-    corpus.scan_files(tmp_path, ["a.txt", "b.txt"])
+    corpus.scan_files(tmp_path, ["skip: a.txt", "skip: b.txt"])
     assert list_private_texts(corpus) == list_private_texts(corpus, are_distinct=True)
-    corpus.scan_files(tmp_path, ["bundle.txt"])
+    corpus.scan_files(tmp_path, ["skip: bundle.txt"])
     assert list_private_texts(corpus) == {frozenset([f"{first} {shared}"]), frozenset([f"{shared} {last}"])}
 
 
@@ -316,6 +316,7 @@ def test_corpus_of_release_0_4_0_is_read_again_and_its_training_is_discarded(tmp
 @pytest.mark.parametrize("changed_name", ["a.html", "a.css"])
 def test_change_of_a_page_or_its_style_sheet_is_noticed(tmp_path, database_path, changed_name):
     (tmp_path / "a.html").write_text("<link rel=stylesheet href=a.css>first text")
+    (tmp_path / "a.css").write_text("p {margin: 0}")
     corpus = scan_corpus(database_path)
     assert not any(corpus.iterate_file_checks())
     (tmp_path / changed_name).write_text("changed")
@@ -338,7 +339,7 @@ def test_contracts_that_return_after_an_interrupted_scan_are_used(tmp_path, data
     expected = list_texts(scan_corpus(database_path))
     (tmp_path / "share.jsonl").unlink()
     with (
-        mock.patch("sparsemerge.documents.corpus.group_sketches", side_effect=KeyboardInterrupt),
+        mock.patch("sparsemerge.documents.corpus_units.group_sketches", side_effect=KeyboardInterrupt),
         pytest.raises(KeyboardInterrupt),
     ):
         scan_corpus(database_path)

@@ -7,11 +7,12 @@ import threading
 from unittest import mock
 
 import pytest
+from scan_arguments import create_arguments
 
 from sparsemerge.agent.update_hold import UpdateHold
 from sparsemerge.commands.corpus_monitor import monitor_corpus
 from sparsemerge.commands.scan import open_corpus
-from sparsemerge.documents import listing
+from sparsemerge.documents import identities, listing
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import ContractWithdrawnError
 
@@ -22,7 +23,7 @@ def arguments(tmp_path):
         (tmp_path / name).mkdir()
     (tmp_path / "data/lease.txt").write_text("lease")
     (tmp_path / "data/export.jsonl").write_text('{"text": "record"}\n')
-    return argparse.Namespace(data=tmp_path / "data", directory=tmp_path / "member", exclude=[], scan_only=False)
+    return create_arguments(data=tmp_path / "data", directory=tmp_path / "member", exclude=[], scan_only=False)
 
 
 @pytest.mark.parametrize(("change_count", "expected_count"), [(1, 3), (100, 1)])
@@ -167,7 +168,8 @@ def test_new_link_to_a_parent_withdraws_the_files_that_match_through_it(argument
 
 
 @pytest.mark.parametrize("is_link_new", [False, True])
-def test_files_of_an_excluded_linked_directory_are_compared_once(arguments, is_link_new):
+def test_files_of_an_excluded_linked_directory_are_compared_once(arguments, is_link_new, monkeypatch):
+    monkeypatch.setattr(listing, "TIMESTAMP_RESOLUTION_NANOSECONDS", 0)
     for directory in (archive := arguments.data.parent / "archive", arguments.data / "Litigation"):
         directory.mkdir()
     (archive / "claim.txt").write_text("claim")
@@ -178,10 +180,10 @@ def test_files_of_an_excluded_linked_directory_are_compared_once(arguments, is_l
         monitor.close()
         if is_link_new:
             link.symlink_to(archive)
+        monitor.check_contracts()
+        with mock.patch.object(identities, "compute_identity", wraps=identities.compute_identity) as compute_mock:
             monitor.check_contracts()
-        with mock.patch.object(listing, "compute_fingerprints", wraps=listing.compute_fingerprints) as compute_mock:
-            monitor.check_contracts()
-        assert mock.call(str(archive / "claim.txt")) not in compute_mock.call_args_list
+        assert str(archive / "claim.txt") not in [call.args[0] for call in compute_mock.call_args_list]
         (archive / "used.txt").symlink_to(arguments.data / "lease.txt")
         with pytest.raises(ContractWithdrawnError):
             monitor.check_contracts()
@@ -215,12 +217,23 @@ def test_only_an_excluded_link_to_a_used_file_causes_a_scan(arguments):
         assert not (arguments.directory / "scan-pending").exists()
 
 
+def test_copy_into_an_excluded_directory_withdraws_its_original(arguments):
+    (arguments.data / "Litigation").mkdir()
+    arguments.exclude = ["Litigation"]
+    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+        (arguments.data / "Litigation/exhibit.md").write_text("Lease")
+        with pytest.raises(ContractWithdrawnError):
+            monitor.check_contracts()
+        assert list_texts(monitor._corpus) == {"record"}
+
+
 def test_link_causes_one_scan_even_if_its_target_stays_in_the_corpus(arguments):
     (arguments.data / "Litigation").mkdir()
     arguments.exclude = ["Litigation"]
     with (
         monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor,
         mock.patch.object(Corpus, "scan_files") as scan_files,
+        mock.patch.object(Corpus, "withhold_files", return_value=False),
     ):
         (arguments.data / "Litigation/used.txt").symlink_to("../lease.txt")
         for _ in range(2):

@@ -1,19 +1,18 @@
 """A file that an exclusion has covered is not read by any route."""
 
-import argparse
 import contextlib
 import os
 import random
-import re
 import shutil
 import sqlite3
 from pathlib import Path
 
 import pytest
+from scan_arguments import create_arguments
 
-from sparsemerge.commands.scan import open_corpus, run_scan
-from sparsemerge.documents import fingerprints
-from sparsemerge.documents.listing import select_files
+from sparsemerge.commands.scan import open_corpus
+from sparsemerge.documents import identities
+from sparsemerge.documents.selection import Selection
 from sparsemerge.errors import SparsemergeError
 
 EXCLUSIONS_PATH = Path("member/exclusions.txt")
@@ -30,8 +29,8 @@ def enter_directory(tmp_path, monkeypatch):
 @pytest.fixture(params=["birth times", "no birth times"])
 def has_birth_times(request, monkeypatch):
     if request.param == "no birth times":
-        monkeypatch.setattr(fingerprints, "_get_birth_time", lambda path: 0)
-    return fingerprints.compute_fingerprints("member").is_permanent
+        monkeypatch.setattr(identities, "_get_birth_time", lambda path: 0)
+    return identities._get_birth_time("member")
 
 
 def write_files(*paths):
@@ -46,8 +45,9 @@ def create_link(path, target):
     Path(path).symlink_to(target)
 
 
-def scan_texts(*patterns, data="data", directory="member", adds_files=True):
-    arguments = argparse.Namespace(data=Path(data), directory=Path(directory), exclude=list(patterns), scan_only=False)
+def scan_texts(*patterns, data="data", directory="member", adds_files=True, **flags):
+    roots = [Path(root) for root in (data if isinstance(data, list) else [data])]
+    arguments = create_arguments(data=roots, directory=Path(directory), exclude=list(patterns), **flags)
     file_keys = None if adds_files else FILE_KEYS[Path(directory).resolve()]
     with open_corpus(arguments, file_keys) as corpus:
         FILE_KEYS[Path(directory).resolve()] = corpus.list_file_keys()
@@ -108,17 +108,13 @@ def test_pattern_does_not_match_above_the_data_path(tmp_path):
 
 
 def test_moved_directory_stays_excluded(has_birth_times):
-    write_files("data/Active/Acme/a.txt")
+    write_files("data/Active/Acme/a.txt", "data/Active/Acme/b.txt")
     scan_texts("Active/Acme")
     os.renames("data/Active/Acme", "data/Closed/Acme (closed)")
     Path("data/Closed/Acme (closed)/a.txt").write_text("edited")
     write_files("data/Closed/Acme (closed)/new.txt")
-    if has_birth_times:
+    for _ in range(2):
         assert scan_texts() == PUBLIC
-    else:
-        with pytest.raises(SparsemergeError, match=r"closed\)/a.txt may be a file that --exclude 'Active/Acme'"):
-            scan_texts()
-    assert scan_texts("Closed") == PUBLIC
 
 
 def save_by_rename(path, text):
@@ -130,8 +126,6 @@ def save_by_rename(path, text):
 @pytest.mark.parametrize("route", ["move", "symbolic link", "hard link"])
 def test_covered_file_stays_excluded_when_a_save_replaces_its_inode(route, has_birth_times):
     write_files("data/Acme/a.txt")
-    if not has_birth_times and route == "move":
-        pytest.skip("without birth times, a move stops the scan")
     scan_texts("Acme")
     if route == "hard link":
         Path("data/b.txt").hardlink_to("data/Acme/a.txt")
@@ -145,70 +139,25 @@ def test_covered_file_stays_excluded_when_a_save_replaces_its_inode(route, has_b
     assert scan_texts() == PUBLIC
 
 
-def test_file_that_is_moved_and_saved_between_two_scans_stops_the_scan(has_birth_times):
-    write_files("data/Acme/a.txt")
-    scan_texts("Acme")
-    save_by_rename(Path("data/Acme/a.txt").rename("data/Sales/a.txt"), "revised")
-    for _ in range(2):
-        with pytest.raises(SparsemergeError, match=r"Sales/a.txt may be a file that --exclude 'Acme'"):
-            scan_texts()
-    assert scan_texts("Sales/a.txt") == PUBLIC
-
-
-def test_name_of_a_covered_file_alone_does_not_stop_a_scan(has_birth_times):
+def test_name_of_a_covered_file_excludes_no_other_file(has_birth_times):
     write_files("data/Acme/public.txt", "data/Acme/a.txt", "data/Acme/b.txt", "other data/b.txt")
     scan_texts("Acme")
     assert scan_texts(data="other data") == {"other data/b.txt"}
     write_files("data/Sales/a.txt")
     assert scan_texts() == PUBLIC | {"data/Sales/a.txt"}
-    Path("old inode").hardlink_to("data/Acme/b.txt")  # Keeps the new b.txt from reusing the inode: see the next test.
     shutil.rmtree("data/Acme")
     assert scan_texts() == PUBLIC | {"data/Sales/a.txt"}
     write_files("data/Sales/b.txt")
     assert scan_texts() == PUBLIC | {"data/Sales/a.txt", "data/Sales/b.txt"}
 
 
-def test_name_and_inode_of_a_covered_file_stop_a_scan_without_birth_times(monkeypatch):
-    """A new file that reuses the inode cannot be told from the covered one, moved and edited."""
-    monkeypatch.setattr(fingerprints, "_get_birth_time", lambda path: 0)
-    write_files("data/Acme/b.txt")
-    scan_texts("Acme")
-    Path("data/Acme").rename("outside")
-    assert scan_texts() == PUBLIC
-    Path("outside/b.txt").rename("data/Sales/b.txt").write_text("a text of another length")
-    with pytest.raises(SparsemergeError, match=r"Sales/b.txt may be a file that --exclude 'Acme'"):
-        scan_texts()
-
-
 def test_skipped_directory_in_a_covered_one_stays_excluded_after_a_move():
     write_files("data/Acme/Snapshots/a.txt")
-    if not fingerprints.compute_fingerprints("member").is_permanent:
+    if not identities._get_birth_time("member"):
         pytest.skip("a directory has no permanent identity without birth times")
     scan_texts("Acme")
     Path("data/Acme/Snapshots").rename("data/Evidence")
     assert scan_texts() == PUBLIC
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file that keeps none of its metadata is read")
-def test_file_that_is_renamed_and_saved_between_two_scans_is_not_read(monkeypatch):
-    monkeypatch.setattr(fingerprints, "_get_birth_time", lambda path: 0)
-    write_files("data/Acme/a.txt")
-    scan_texts("Acme")
-    save_by_rename(Path("data/Acme/a.txt").rename("data/b.txt"), "revised")
-    with contextlib.suppress(SparsemergeError):
-        assert scan_texts() == PUBLIC
-
-
-def test_remedy_for_a_copy_with_the_original_time_ends_the_refusal():
-    write_files("data/Acme/a.txt")
-    os.utime("data/Acme/a.txt", (1, 1))
-    scan_texts("Acme")
-    shutil.copy2("data/Acme/a.txt", "data/b.txt")
-    shutil.rmtree("data/Acme")
-    with pytest.raises(SparsemergeError, match="new name and modification time"):
-        scan_texts()
-    Path("data/b.txt").touch()
-    assert scan_texts() == PUBLIC | {"data/Acme/a.txt"}
 
 
 def test_line_of_an_earlier_release_whose_directory_was_deleted_names_its_file():
@@ -219,26 +168,13 @@ def test_line_of_an_earlier_release_whose_directory_was_deleted_names_its_file()
     assert scan_texts() == PUBLIC
 
 
-def test_move_between_file_systems_stops_training_and_review():
-    write_files("data/Active/Acme/a.txt")
-    scan_texts("Active/Acme")
-    shutil.copytree("data/Active", "data/Closed", copy_function=shutil.copy)
-    assert scan_texts(adds_files=False) == PUBLIC
-    shutil.rmtree("data/Active")
-    review = argparse.Namespace(data=Path("data"), directory=Path("member"), exclude=[], print_text=True)
-    for function in (scan_texts, scan_texts, lambda: run_scan(review)):
-        with pytest.raises(SparsemergeError, match=r"Closed/Acme/a.txt may be a file that --exclude 'Active/Acme'"):
-            function()
-    assert scan_texts("Closed/Acme") == PUBLIC
-
-
-def test_excluded_backup_and_its_deletion_do_not_affect_other_files(has_birth_times):
+def test_skipped_backup_and_its_deletion_do_not_affect_other_files(has_birth_times):
     shutil.copytree("data/Sales", "data/Backup")
     write_files("data/Backup/old.txt")
-    assert scan_texts("Backup") == PUBLIC
+    assert scan_texts(skip=["Backup"]) == scan_texts() == PUBLIC
     shutil.rmtree("data/Backup")
     write_files(*(new_paths := {f"data/New/{index}.txt" for index in range(5)}))  # They may reuse the inodes.
-    assert scan_texts("Backup") == PUBLIC | new_paths
+    assert scan_texts() == PUBLIC | new_paths
 
 
 def test_running_trainer_drops_and_rereads_files_but_adds_none():
@@ -312,7 +248,7 @@ def test_lost_or_damaged_database_names_the_fix():
     path = Path("member/covered-files.sqlite")
     for damage_database in (path.unlink, lambda: path.write_bytes(b"damaged" * 1000)):
         damage_database()
-        with pytest.raises(SparsemergeError, match="replace it with an empty file"):
+        with pytest.raises(SparsemergeError, match=r"replace covered-files\.sqlite with an empty file"):
             scan_texts()
     path.write_bytes(b"")
     assert scan_texts() == PUBLIC
@@ -364,7 +300,7 @@ def test_no_sequence_of_changes_and_losses_reveals_excluded_text(seed, has_birth
     scan_texts(patterns[0])
     old_exclusions = EXCLUSIONS_PATH.read_bytes()
     assert scan_texts(*patterns) == PUBLIC | set(paths[-2:])
-    history, remedies, completed_count = [], [], 0
+    history, completed_count = [], 0
     for step in range(25):
         history += [change_share(generator, f"{step}-{index}") for index in range(generator.randint(1, 2))]
         for path in list_entries("."):  # A relative link that has moved can lead to the files of other tests.
@@ -383,18 +319,13 @@ def test_no_sequence_of_changes_and_losses_reveals_excluded_text(seed, has_birth
         history.append(f"scan of {data} in {working_directory} with {flags} and without {lost_path}")
         with monkeypatch.context() as context:
             context.chdir(working_directory)
-            try:
+            with contextlib.suppress(SparsemergeError):
                 scan_texts(*flags, data=tmp_path / data, directory=tmp_path / "member", adds_files=adds_files)
                 completed_count += 1
-            except SparsemergeError as error:
-                remedies += re.findall(r"(/[^;]+) may be a file", str(error))
         with contextlib.closing(sqlite3.connect("member/corpus.sqlite")) as database:
             assert not database.execute("SELECT text FROM samples WHERE text LIKE '%secret%'").fetchall(), history
         if lost_content is not None and lost_path.name != "corpus.sqlite":
             lost_path.write_bytes(lost_content)
-        while remedies:
-            with contextlib.suppress(SparsemergeError):  # It may name another file.
-                scan_texts(remedies.pop(), data=data)
     assert completed_count
 
 
@@ -411,7 +342,7 @@ def test_no_sequence_of_changes_and_losses_reveals_excluded_text(seed, has_birth
 )
 @pytest.mark.parametrize("route", ["rename", "subdirectory", "narrower data", "link", "linked directory"])
 def test_wildcard_covers_new_files_of_a_moved_directory(pattern, route, monkeypatch):
-    monkeypatch.setattr(fingerprints, "_get_birth_time", lambda path: 1)  # No inode is reused.
+    monkeypatch.setattr(identities, "_get_birth_time", lambda path: 1)  # No inode is reused.
     write_files("data/EU/Litigation/2024/case 1.txt")
     if route == "linked directory":
         Path("data/EU/Litigation").rename("volume")
@@ -425,7 +356,7 @@ def test_wildcard_covers_new_files_of_a_moved_directory(pattern, route, monkeypa
     if route == "link":
         create_link("data/a.txt", "../outside/2024/new/case 333.txt")
     if route == "narrower data":
-        items = list(select_files(Path("data/EU/Disputes/2024"), [pattern], Path("member"), is_review=True))
+        items = list(Selection(Path("data/EU/Disputes/2024"), [pattern], Path("member"), is_review=True).list_files())
         assert items
         assert not any(isinstance(item, Path) for item in items)
     else:
@@ -434,7 +365,7 @@ def test_wildcard_covers_new_files_of_a_moved_directory(pattern, route, monkeypa
 
 @pytest.mark.parametrize("pattern", ["Clients/Acme*", "Clients/*/draft.txt"])
 def test_moved_directory_keeps_the_files_that_its_pattern_does_not_match(pattern, monkeypatch):
-    monkeypatch.setattr(fingerprints, "_get_birth_time", lambda path: 1)
+    monkeypatch.setattr(identities, "_get_birth_time", lambda path: 1)
     write_files("data/Clients/Acme/draft.txt")
     scan_texts(pattern)
     Path("data/Clients").rename("data/Customers")

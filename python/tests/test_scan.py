@@ -8,6 +8,7 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from scan_arguments import create_arguments
 
 from sparsemerge.commands.scan import add_scan_arguments, open_corpus, run_scan
 from sparsemerge.documents.contracts import EXTRACTORS
@@ -68,7 +69,7 @@ def test_exclusion_as_people_type_it(scan_files, pattern, tmp_path):
 def test_exclusion_that_matches_nothing_is_refused_and_not_stored(tmp_path):
     (tmp_path / "member").mkdir()
     (tmp_path / "acme.txt").write_text("withheld")
-    arguments = argparse.Namespace(data=tmp_path, directory=tmp_path / "member", exclude=["acne*"], scan_only=False)
+    arguments = create_arguments(data=tmp_path, directory=tmp_path / "member", exclude=["acne*"], scan_only=False)
     with pytest.raises(SparsemergeError, match=r"--exclude 'acne\*' matches nothing"), open_corpus(arguments):
         pass
     assert not (tmp_path / "member" / "exclusions.txt").exists()
@@ -86,7 +87,7 @@ def test_exclusion_survives_a_restart_without_the_flag(tmp_path):
     for name in ("shared", "withheld"):
         (tmp_path / f"{name}.txt").write_text(name)
     for patterns in (["withheld*"], []):
-        arguments = argparse.Namespace(data=tmp_path, directory=tmp_path / "member", exclude=patterns, scan_only=False)
+        arguments = create_arguments(data=tmp_path, directory=tmp_path / "member", exclude=patterns, scan_only=False)
         with open_corpus(arguments) as corpus:
             assert list(map(corpus.get_record, corpus.list_passages(is_held_out=False))) == [{"text": "shared"}]
 
@@ -95,7 +96,7 @@ def test_failed_write_keeps_the_stored_exclusions(tmp_path):
     (tmp_path / "member").mkdir()
     (tmp_path / "member" / "exclusions.txt").write_text("acme*\n")
     (tmp_path / "board.txt").write_text("withheld")
-    arguments = argparse.Namespace(data=tmp_path, directory=tmp_path / "member", exclude=["board*"], scan_only=False)
+    arguments = create_arguments(data=tmp_path, directory=tmp_path / "member", exclude=["board*"], scan_only=False)
     with mock.patch("os.fsync", side_effect=OSError), pytest.raises(OSError), open_corpus(arguments):
         pass
     assert (tmp_path / "member" / "exclusions.txt").read_text() == "acme*\n"

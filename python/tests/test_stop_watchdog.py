@@ -28,7 +28,8 @@ def run_blocked_scan():
     data_path, directory = pathlib.Path("data"), pathlib.Path("member")
     data_path.mkdir()
     (data_path / "contracts.jsonl").write_text('{"text": "A contract."}')
-    scan.run_scan(argparse.Namespace(data=data_path, directory=directory, exclude=[], print_text=False))
+    scan.add_scan_arguments(parser := argparse.ArgumentParser())
+    scan.run_scan(parser.parse_args(["--data=data"], argparse.Namespace(directory=directory)))
 
 def exceed_timeout():
     time.sleep(2 * stop_watchdog.TIMEOUT_POLL_COUNT * stop_watchdog.POLL_INTERVAL_SECONDS)

@@ -6,6 +6,7 @@ import itertools
 import logging
 import math
 import os
+import queue
 import sys
 import threading
 import time
@@ -16,12 +17,14 @@ import numpy
 
 from sparsemerge.agent.update_hold import UpdateHold
 from sparsemerge.commands.scan import PROBLEMS_FILE_NAME, list_exclusions, open_corpus, report_scan, scan_contracts
-from sparsemerge.documents.access_thread import AccessThread, call_in_access_thread, record_access
+from sparsemerge.documents.access_thread import AccessThread, record_access
 from sparsemerge.documents.corpus import Corpus, FileKeys
 from sparsemerge.documents.extraction import Problem
-from sparsemerge.documents.listing import Link, iterate_links, resolve_data_directory
+from sparsemerge.documents.listing import list_roots, resolve_data_directories
+from sparsemerge.documents.selection import Selection, UnreadFile
 from sparsemerge.errors import ContractWithdrawnError
 from sparsemerge.privacy.withdrawal import record_contracts
+from sparsemerge.redaction import load_redactor
 
 logger = logging.getLogger(__name__)
 
@@ -29,7 +32,7 @@ logger = logging.getLogger(__name__)
 PAUSE_FACTOR, MINIMUM_PAUSE_SECONDS = 3, 0.25
 # A check that has blocked counts with at most this duration, so that a long outage causes no long pause.
 MAXIMUM_BLOCKED_CHECK_SECONDS = 20
-MISSING_FILE_DETAIL = "it was missing at the last scan; if it returns, restart the trainer to read it"
+MISSING_FILE_DETAIL = "it was missing at the last scan; it is read again when it returns"
 
 Checker = tuple[AccessThread, Corpus]  # An SQLite connection belongs to the thread that has opened it.
 
@@ -44,13 +47,15 @@ def monitor_corpus(
     `used_file_keys` are those of the previous monitor of any run.
     """
     hold.begin_scan()
-    exclusions = list_exclusions(arguments)  # A pattern or link that is added during the scan must count as new.
-    links = _list_links(arguments, exclusions)
+    exclusions = list_exclusions(arguments)  # A line that is added during the scan must count as new.
+    redaction_revision = load_redactor(exclusions).revision
     with (
         open_corpus(arguments, file_keys=file_keys, waits=True) as corpus,
         _open_checker(arguments.directory) as checker,
-        contextlib.closing(CorpusMonitor(arguments, corpus, checker, exclusions, links, hold)) as monitor,
+        contextlib.closing(CorpusMonitor(arguments, corpus, checker, exclusions, redaction_revision, hold)) as monitor,
     ):
+        if file_keys is not None:
+            monitor.file_keys = file_keys
         if used_file_keys is not None:
             monitor.used_file_keys = numpy.union1d(monitor.used_file_keys, used_file_keys)
         monitor.record_scan()
@@ -78,20 +83,6 @@ def _create_temporary_hold(directory: Path) -> Iterator[UpdateHold]:
         hold.release()
 
 
-def _list_links(arguments: argparse.Namespace, exclusions: list[str]) -> set[object]:
-    """Returns the files and the directories that `exclusions` cover through a link."""
-    directories = set[object]()
-    return directories.union(call_in_access_thread(lambda: list(_iterate_links(arguments, exclusions, directories))))
-
-
-def _iterate_links(
-    arguments: argparse.Namespace, exclusions: list[str], listed_directories: set[object]
-) -> Iterator[Link | None]:
-    """An exclusion also covers the targets of its links. Without `exclusions`, no link withdraws a contract."""
-    if exclusions:
-        yield from iterate_links(arguments.data, exclusions, arguments.directory, listed_directories)
-
-
 def _iterate_inodes(paths: Iterable[str | bytes]) -> Iterator[tuple[int, int]]:
     """Yields the device and the inode of each accessible one of `paths`."""
     for path in map(os.fsdecode, paths):
@@ -103,13 +94,14 @@ def _iterate_inodes(paths: Iterable[str | bytes]) -> Iterator[tuple[int, int]]:
 
 
 class CorpusMonitor:
-    """Compares `corpus`, which was scanned with `exclusions` and `links`, with the files and the stored exclusions.
+    """Compares `corpus`, which was scanned with `exclusions`, with the files and the stored exclusions.
 
     The agent also sends without a request of the trainer, so a thread repeats the comparison and starts `hold` at a
     change. Only the trainer's thread scans, because it reads the corpus. It compares through `checker`.
 
     Attributes:
-        file_keys: The files that later scans may read. Other commands change the corpus between two monitors.
+        file_keys: The files that later scans may read, also after an absence. Other commands change the corpus
+            between two monitors.
         used_file_keys: The files that this process has ever read. Those that are missing are reported.
     """
 
@@ -119,14 +111,18 @@ class CorpusMonitor:
         corpus: Corpus,
         checker: Checker,
         exclusions: list[str],
-        links: set[object],
+        redaction_revision: str,
         hold: UpdateHold,
     ) -> None:
         self._arguments = arguments
         self._corpus = corpus
         self._checker = checker
         self._exclusions = exclusions
-        self._links = links
+        self._redaction_revision = redaction_revision
+        self._listed_directories = set[object]()
+        # The covered files that the checks have found without fingerprints, and those that were not read since.
+        self._seen_files, self._unread_files = set[UnreadFile](), queue.SimpleQueue[UnreadFile]()
+        self._missing_paths = set[str]()
         self._hold = hold
         self.file_keys = self.used_file_keys = corpus.list_file_keys()
         self._thread: threading.Thread | None = None
@@ -147,7 +143,9 @@ class CorpusMonitor:
         """Checks every file and scans again after a change. Raises ContractWithdrawnError if a contract is gone."""
         with _create_temporary_hold(self._arguments.directory) as hold:
             is_changed, _ = self._run_check(self._checker, hold)
-            if is_changed:
+            # The thread does not read these, because it would hold all updates beside a busy excluded directory.
+            files = [self._unread_files.get() for _ in range(self._unread_files.qsize())]
+            if is_changed or (files and self._corpus.withhold_files(self._arguments.data, self._exclusions, files)):
                 self._scan_again()
         self.resolve_change()
 
@@ -165,8 +163,8 @@ class CorpusMonitor:
         directory = self._arguments.directory
         if any(self._corpus.iterate_file_checks()):
             self._scan_files()
-            if self._corpus.drop_changed_files():
-                self.file_keys = self._corpus.list_file_keys()
+            if len(dropped_keys := self._corpus.drop_changed_files(self._arguments.data, self._exclusions)):
+                self.file_keys = numpy.setdiff1d(self.file_keys, dropped_keys)
                 report_scan(self._corpus, self._arguments.data, directory / PROBLEMS_FILE_NAME)
         is_withdrawn = record_contracts(directory, self._corpus.list_digests())
         self._report_missing_files()
@@ -190,10 +188,9 @@ class CorpusMonitor:
     def _scan_files(self) -> None:
         # A deleted pattern applies until the next start, at which the agent detects a lost file.
         self._exclusions = list(dict.fromkeys(self._exclusions + list_exclusions(self._arguments)))
-        self._links = _list_links(self._arguments, self._exclusions)
+        self._redaction_revision = load_redactor(self._exclusions).revision
         problems_path = self._arguments.directory / PROBLEMS_FILE_NAME
         scan_contracts(self._corpus, self._arguments.data, self._exclusions, problems_path, self.file_keys)
-        self.file_keys = self._corpus.list_file_keys()
 
     def _report_missing_files(self) -> None:
         """Appends to the report of the last scan, which names only the files that it has listed."""
@@ -201,25 +198,31 @@ class CorpusMonitor:
         if paths := list(self._corpus.iterate_missing_paths(self.used_file_keys)):
             with problems_path.open("a", encoding="utf-8") as file:
                 file.writelines(f"{Problem(path, 'skipped', MISSING_FILE_DETAIL)}\n" for path in paths)
-            message = "%d files are missing, such as %r (all are named in %s); if they return, restart the trainer"
+            message = "%d files are missing, such as %r (all are named in %s); they are read when they return"
             logger.warning(message, len(paths), paths[0], problems_path)
+        # A file that exists although a scan has not listed it must not cause one scan after another.
+        unlisted_paths = set(filter(os.path.exists, self._missing_paths))
+        self._missing_paths = set(self._corpus.iterate_missing_paths(self.file_keys)) - unlisted_paths
 
-    def _iterate_link_checks(self, corpus: Corpus) -> Iterator[bool]:
-        """Yields True if an exclusion covers a used file through a new link, and False at each other step.
-
-        The regular files of a linked directory are compared once. A used file that enters it gets a new signature.
-        """
-        new_links, known_links = set[Link](), self._links.copy()
-        for link in _iterate_links(self._arguments, self._exclusions, known_links):
-            new_links.update([link] if link and link not in self._links else [])
+    def _iterate_exclusion_checks(self, corpus: Corpus) -> Iterator[bool]:
+        """Yields True if an exclusion covers a used file through a new link, and False at each other step."""
+        if not self._exclusions:
+            return
+        selection = Selection(self._arguments.data, self._exclusions, self._arguments.directory, is_review=True)
+        files, listed_directories = set[UnreadFile](), self._listed_directories.copy()
+        for file in selection.iterate_unread_files(listed_directories):
+            files.update([file] if file and file.covers and file not in self._seen_files else [])
             yield False
-        if inodes := set(_iterate_inodes(real_path for _, real_path in new_links)):
+        for file in files:
+            self._unread_files.put(file)
+        self._seen_files, self._listed_directories = self._seen_files | files, listed_directories
+        if inodes := set(_iterate_inodes(bytes(file.path) for file in files if file.is_linked)):
             yield from (inode in inodes for inode in _iterate_inodes(corpus.list_used_paths()))
-        self._links = known_links  # _find_change does not continue after True.
 
     def _iterate_file_checks(self, corpus: Corpus) -> Iterator[bool]:
-        record_access(description := f"a contract below {self._arguments.data}")
-        for is_changed in corpus.iterate_file_checks():
+        description = f"a contract below {', '.join(map(str, list_roots(self._arguments.data)))}"
+        record_access(description)
+        for is_changed in itertools.chain(corpus.iterate_file_checks(), map(os.path.exists, self._missing_paths)):
             yield is_changed
             record_access(description)
 
@@ -241,14 +244,16 @@ class CorpusMonitor:
         return False, min(duration_seconds, MAXIMUM_BLOCKED_CHECK_SECONDS)
 
     def _find_change(self, corpus: Corpus) -> bool:
-        """Checks the used files after the links, so that a slow excluded directory does not outdate their result."""
-        for is_changed in itertools.chain(self._iterate_link_checks(corpus), self._iterate_file_checks(corpus)):
+        """Checks the used files last, so that a slow excluded directory does not outdate their result."""
+        for is_changed in itertools.chain(self._iterate_exclusion_checks(corpus), self._iterate_file_checks(corpus)):
             if is_changed or self._stop_request.is_set():
                 return is_changed
         return self._is_selection_changed()
 
     def _is_selection_changed(self) -> bool:
-        if resolve_data_directory(self._arguments.data) != self._corpus.data_directory:  # A link has another target.
+        if resolve_data_directories(self._arguments.data) != self._corpus.data_directories:
+            return True  # A link has another target.
+        if load_redactor(self._exclusions).revision != self._redaction_revision:
             return True
         return not set(self._exclusions).issuperset(list_exclusions(self._arguments))
 

@@ -66,7 +66,7 @@ class AdapterEvaluator:
         self._directory = directory
         self._trainer, tokenizer, settings, self._layout = load_saved_trainer(directory, options)
         objective = settings.objective or "text"
-        keys = sorted(key for flag in (True, False) for key in corpus.list_passages(flag, objective, limit=token_count))
+        keys = corpus.list_all_passages(objective, token_count)
         encoder = ExampleEncoder(tokenizer, settings.sequence_length)
         self._examples = sample_examples(corpus, encoder, keys, token_count)
         if not self._examples:

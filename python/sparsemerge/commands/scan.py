@@ -1,26 +1,33 @@
 """The flags of `sparsemerge-train` that select contracts, and the reports of a scan."""
 
 import argparse
+import collections
 import contextlib
+import functools
 import itertools
 import json
 import logging
 import os
 import sys
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import filelock
 
 from sparsemerge.documents.contracts import Contract, is_json_lines
 from sparsemerge.documents.corpus import Corpus, FileKeys
 from sparsemerge.documents.exclusion_store import list_new_patterns, list_patterns, store_patterns
+from sparsemerge.documents.exclusions import SKIP_PREFIX
 from sparsemerge.documents.extraction import Problem
-from sparsemerge.documents.listing import check_exclusions, record_covered_files, select_files
+from sparsemerge.documents.fingerprints import Fingerprints
+from sparsemerge.documents.listing import Roots, list_roots
 from sparsemerge.documents.parallel_reading import read_files
+from sparsemerge.documents.quarantine import describe_quarantine
+from sparsemerge.documents.selection import Candidate, Selection
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.redaction import add_redaction_arguments, list_redaction_lines
 
 logger = logging.getLogger(__name__)
 
@@ -30,22 +37,35 @@ PROBLEMS_FILE_NAME = "data-problems.log"
 Result = TypeVar("Result")
 
 
-def add_scan_arguments(parser: argparse.ArgumentParser) -> None:
-    """Adds the flags that run_scan and open_corpus read, apart from --directory."""
-    parser.add_argument(
+def add_selection_arguments(parser: argparse.ArgumentParser) -> None:
+    """Adds the flags that select files and text."""
+    add_list_argument = functools.partial(parser.add_argument, action="extend", nargs="+")
+    add_list_argument(
         "--data",
         type=Path,
         required=True,
-        help="directory of Word, OpenDocument, RTF, PDF, HTML, text and .jsonl files",
+        metavar="PATH",
+        help="directory of Word, OpenDocument, RTF, PDF, HTML, text and .jsonl files; may be repeated",
     )
-    parser.add_argument(
+    add_list_argument(
         "--exclude",
-        action="extend",
-        nargs="+",
         default=[],
         metavar="PATTERN",
-        help="skip files and directories with this name or path, in which * and ? are wildcards; may be repeated",
+        help='withhold the text of the files, directories and "contract" values that match, and all that overlaps it; '
+        "* and ? are wildcards; may be repeated",
     )
+    add_list_argument(
+        "--skip",
+        default=[],
+        metavar="PATTERN",
+        help="do not open the files and directories that match, such as backups, but train on their text elsewhere",
+    )
+    add_redaction_arguments(parser)
+
+
+def add_scan_arguments(parser: argparse.ArgumentParser) -> None:
+    """Adds the flags that run_scan and open_corpus read, apart from --directory."""
+    add_selection_arguments(parser)
     parser.add_argument("--scan-only", action="store_true", help="read the contracts, report problems and exit")
     parser.add_argument(
         "--print-text",
@@ -93,36 +113,46 @@ def open_corpus(
 
 
 def store_exclusions(arguments: argparse.Namespace) -> list[str]:
-    """Adds the --exclude patterns to those in the member directory, and returns all of them."""
-    new_patterns = list_new_patterns(arguments.directory, list_exclusions(arguments))
-    check_exclusions(arguments.data, new_patterns, arguments.directory)
-    store_patterns(arguments.directory, arguments.exclude)
-    patterns = list_exclusions(arguments)
-    record_covered_files(arguments.data, patterns, arguments.directory)  # The first scan can be much later.
-    return patterns
+    """Adds the lines of the flags to those in the member directory, and returns all of them."""
+    roots, directory = arguments.data, arguments.directory
+    if new_lines := list_new_patterns(directory, list_exclusions(arguments)):
+        Selection(roots, new_lines, directory, is_review=True).check_new_patterns()
+    store_patterns(directory, _list_flag_lines(arguments))
+    selection = Selection(roots, lines := list_exclusions(arguments), directory)
+    if not all(exclusion.roots for exclusion in selection.exclusions):  # The first scan can be much later.
+        selection.record_covered_files()
+    return lines
 
 
 def list_exclusions(arguments: argparse.Namespace) -> list[str]:
-    """Adds the patterns of earlier training, so that a restart without --exclude reads nothing that was withheld.
+    """Adds the lines of earlier training, so that a restart without its flags reads nothing that was withheld.
 
-    It writes nothing and does not access --data. Raises SparsemergeError if a stored pattern is lost.
+    It writes nothing and does not access --data. Raises SparsemergeError if a stored line is lost.
     """
-    return list_patterns(arguments.directory, arguments.exclude)
+    return list_patterns(arguments.directory, _list_flag_lines(arguments))
+
+
+def _list_flag_lines(arguments: argparse.Namespace) -> list[str]:
+    for pattern in arguments.exclude:
+        if pattern.strip().startswith(SKIP_PREFIX):
+            raise SparsemergeError(f"--exclude {pattern!r} begins with `{SKIP_PREFIX}`; write ? for the colon")
+    skip_lines = [f"{SKIP_PREFIX} {pattern.strip()}" for pattern in arguments.skip]
+    return [*arguments.exclude, *skip_lines, *list_redaction_lines(arguments)]
 
 
 def scan_contracts(
     corpus: Corpus,
-    data_path: Path,
+    roots: Roots,
     exclusions: list[str],
     problems_path: Path | None,
     file_keys: FileKeys | None = None,
 ) -> None:
     """Updates `corpus` and calls report_scan."""
-    corpus.scan_files(data_path, exclusions, file_keys)
-    report_scan(corpus, data_path, problems_path)
+    corpus.scan_files(roots, exclusions, file_keys)
+    report_scan(corpus, roots, problems_path)
 
 
-def report_scan(corpus: Corpus, data_path: Path, problems_path: Path | None) -> None:
+def report_scan(corpus: Corpus, roots: Roots, problems_path: Path | None) -> None:
     """Logs the counts, and writes every problem to `problems_path` or the log. Raises if there is no contract."""
     summary = corpus.compute_summary()
     for message in itertools.islice(corpus.list_problems(), LOGGED_PROBLEM_COUNT if problems_path else None):
@@ -137,16 +167,19 @@ def report_scan(corpus: Corpus, data_path: Path, problems_path: Path | None) -> 
     if summary.duplicate_count or summary.near_duplicate_count:
         message = "%d duplicates are removed, and %d near-duplicates are grouped with a similar contract"
         logger.info(message, summary.duplicate_count, summary.near_duplicate_count)
-    _check_contract_count(summary.contract_count, data_path)
+    _check_counts(summary.contract_count, summary.problem_counts, roots, corpus.directory)
 
 
-def _check_contract_count(contract_count: int, data_path: Path) -> None:
+def _check_counts(contract_count: int, problem_counts: Mapping[str, int], roots: Roots, directory: Path) -> None:
+    notes = []
+    if quarantined_count := problem_counts.get("quarantined"):
+        notes.append(describe_quarantine(quarantined_count, list_roots(roots), directory))
     if not contract_count:
-        raise SparsemergeError(f"{data_path} has no contracts to train on; check --data and the messages above")
-
-
-def _get_record(contract: Contract) -> dict[str, Any]:
-    return contract.training_record
+        notes += ["--exclude also withholds the originals of a backup, unlike --skip"] * ("excluded" in problem_counts)
+        message = f"{', '.join(map(str, list_roots(roots)))} has no contracts to train on"
+        raise SparsemergeError("; ".join([message, "check --data and the messages above", *notes]))
+    for note in notes:
+        logger.warning("%s", note)
 
 
 def _get_size(path: Path) -> int | None:
@@ -168,25 +201,62 @@ def _read_unless_output(path: Path, results: Iterable[Result]) -> Iterator[Resul
         yield result
 
 
+def iterate_included_contracts(
+    arguments: argparse.Namespace, select_path: Callable[[Path], bool]
+) -> Iterator[tuple[Path, Contract | Problem]]:
+    """Yields the contracts that no exclusion withholds, before quarantine, of the files that pass `select_path`."""
+    for path, item in _iterate_candidates(arguments, select_path):
+        yield path, item if isinstance(item, Problem) else item.contract
+
+
+def _iterate_candidates(
+    arguments: argparse.Namespace, select_path: Callable[[Path], bool]
+) -> Iterator[tuple[Path, Candidate | Problem]]:
+    """Writes nothing, so it reads all files twice if an excluded text is new."""
+    selection = Selection(arguments.data, list_exclusions(arguments), arguments.directory, is_review=True)
+    selection.record_covered_files()
+    selection.check_patterns()
+
+    def read_candidates(items: Iterable[Path | Problem]) -> Iterator[tuple[Path, Candidate | Problem]]:
+        for path, results in read_files(items, selection.create_candidate):
+            for item in _read_unless_output(path, results) if is_json_lines(path) else results:
+                yield path, item if isinstance(item, Problem) else item.exclusion_problem or item
+
+    def iterate_distinct_fingerprints() -> Iterator[Fingerprints]:
+        digests = set[int]()
+        for _, item in read_candidates(selection.list_files()):
+            if not (isinstance(item, Problem) or item.quarantine_problem or item.fingerprints[0] in digests):
+                digests.add(int(item.fingerprints[0]))
+                yield item.fingerprints
+
+    selection.compare_new_texts(iterate_distinct_fingerprints())
+    for path, item in read_candidates(
+        item for item in selection.list_files() if isinstance(item, Problem) or select_path(item)
+    ):
+        if isinstance(item, Candidate) and (detail := selection.describe_overlap(item.fingerprints)):
+            yield path, Problem(item.contract.identifier, "excluded", detail)
+        else:
+            yield path, item
+
+
 def _print_contracts(arguments: argparse.Namespace) -> None:
-    contract_count = 0
-    selection = select_files(arguments.data, list_exclusions(arguments), arguments.directory, is_review=True)
+    contract_count, problem_counts = 0, collections.Counter[str]()
     try:
-        for path, results in read_files(selection, _get_record):
-            records = _read_unless_output(path, results) if is_json_lines(path) else results
-            for result in selection.verify_results(path, records):
-                if isinstance(result, Problem):
-                    logger.warning("%s", result)
-                    continue
-                contract_count += 1
-                line = json.dumps({"path": str(path), **result}, ensure_ascii=False)
-                for separator in "\x85\u2028\u2029":  # Some readers of JSON Lines end a line at these.
-                    line = line.replace(separator, f"\\u{ord(separator):04x}")
-                # The error handler writes the undecodable bytes of a file name as JSON escapes.
-                sys.stdout.buffer.write(f"{line}\n".encode(errors="backslashreplace"))
+        for path, item in _iterate_candidates(arguments, lambda _: True):
+            result = item if isinstance(item, Problem) else item.quarantine_problem or item.contract
+            if isinstance(result, Problem):
+                logger.warning("%s", result)
+                problem_counts[result.kind] += 1
+                continue
+            contract_count += 1
+            line = json.dumps({"path": str(path), **result.training_record}, ensure_ascii=False)
+            for separator in "\x85\u2028\u2029":  # Some readers of JSON Lines end a line at these.
+                line = line.replace(separator, f"\\u{ord(separator):04x}")
+            # The error handler writes the undecodable bytes of a file name as JSON escapes.
+            sys.stdout.buffer.write(f"{line}\n".encode(errors="backslashreplace"))
             sys.stdout.buffer.flush()
     except BrokenPipeError:  # The reader, such as `head`, has exited.
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
         return
     logger.info("read %d contracts", contract_count)
-    _check_contract_count(contract_count, arguments.data)
+    _check_counts(contract_count, problem_counts, arguments.data, arguments.directory)

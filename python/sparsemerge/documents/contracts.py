@@ -14,7 +14,7 @@ from sparsemerge.documents.chat_records import encode_chat, parse_messages, remo
 from sparsemerge.documents.decoding import detect_encoding, extract_decoded_text
 from sparsemerge.documents.extraction import Doubt, Extraction, Problem
 from sparsemerge.documents.html import extract_html_file
-from sparsemerge.documents.listing import list_files
+from sparsemerge.documents.listing import Roots, list_files
 from sparsemerge.documents.markdown import extract_markdown_text
 from sparsemerge.documents.office import extract_office_text
 from sparsemerge.documents.pdf import extract_pdf_text
@@ -113,9 +113,9 @@ def read_file(path: Path) -> Iterator[Contract | Problem]:
         yield Problem(str(path), "unreadable", f"{type(error).__name__}: {' '.join(str(error).split())}")
 
 
-def read_contracts(root: Path) -> Iterator[Contract | Problem]:
+def read_contracts(roots: Roots) -> Iterator[Contract | Problem]:
     """Yields the result of read_file for every file of list_files. Each file with doubts is quarantined."""
-    for path in list_files(root):
+    for path in list_files(roots):
         for item in [path] if isinstance(path, Problem) else read_file(path):
             yield item if isinstance(item, Problem) else check_quarantine(item, frozenset()) or item
 

@@ -5,16 +5,18 @@ The agent reads the text file too: see internal/member/exclusions.go.
 
 import collections
 import contextlib
+import dataclasses
 import json
 import os
 import sqlite3
+import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy
-from numpy.typing import NDArray
 
 from sparsemerge.documents.exclusions import Exclusion
+from sparsemerge.documents.fingerprints import KEY_FILE_NAME, Fingerprints, compute_key_digest, decode_fingerprints
 from sparsemerge.durable import replace_file
 from sparsemerge.errors import SparsemergeError
 
@@ -24,22 +26,36 @@ DATABASE_FILE_NAME = "covered-files.sqlite"
 MARKER_FILE_NAME = "covered-files.created"
 # Only a line with the first prefix ends an exclusion, because a deleted line looks like a restored file.
 LIFTED_PREFIX, CONFIRMED_PREFIX = "lifted:", "confirmed:"
-FORMAT_VERSION = 2
-# Version 1. `lift_count` counts the lines that lifted the pattern before it was added again. `is_lifted` is set from
-# a lift until then. The other columns are those of Exclusion.
-SCHEMA = """CREATE TABLE exclusions (
-    pattern BLOB PRIMARY KEY, lift_count INTEGER DEFAULT 0, is_lifted INTEGER DEFAULT 0,
-    may_have_character_class INTEGER DEFAULT 0, roots TEXT DEFAULT '[]', forms TEXT DEFAULT '[]',
-    identities BLOB DEFAULT x'', traits BLOB DEFAULT x'', name_traits BLOB DEFAULT x'',
-    denial_time INTEGER DEFAULT 0, other_identities BLOB DEFAULT x'', scan_time INTEGER DEFAULT 0)"""
-# Version 2. `scan_time` applies only while `scan_times` is NULL. `selected_files` has the row of load_selected_files.
-MIGRATION_STATEMENTS = (
-    "ALTER TABLE exclusions ADD COLUMN scan_times TEXT",
-    "CREATE TABLE selected_files (hashes BLOB)",
-    "INSERT INTO selected_files VALUES (x'')",
+FORMAT_VERSION = 3
+# `lift_count` counts the lines that lifted the pattern before it was added again. `is_lifted` is set from a lift until
+# then. The other columns are those of Exclusion and ExcludedText.
+SCHEMA_STATEMENTS = (
+    """CREATE TABLE patterns (
+        pattern BLOB PRIMARY KEY, lift_count INTEGER DEFAULT 0, is_lifted INTEGER DEFAULT 0, roots TEXT DEFAULT '[]',
+        forms TEXT DEFAULT '[]', identities BLOB DEFAULT x'', directories TEXT DEFAULT '[]',
+        may_have_character_class INTEGER DEFAULT 0, migration_time INTEGER DEFAULT 0,
+        generation INTEGER DEFAULT (random()), key_digest TEXT)""",
+    """CREATE TABLE texts (
+        generation INTEGER, digest INTEGER, location BLOB, group_key INTEGER, is_compared INTEGER, fingerprints BLOB,
+        UNIQUE (generation, digest))""",
+    f"PRAGMA user_version = {FORMAT_VERSION}",
 )
-MAXIMUM_SELECTED_FILE_COUNT = 4_000_000  # Twice the files of the largest member.
 LOCK_TIMEOUT_SECONDS = 60
+REMEDY = f"restore it, or replace {DATABASE_FILE_NAME} with an empty file and review the contracts with --print-text"
+
+
+@dataclasses.dataclass(frozen=True)
+class ExcludedText:
+    """A document or record at `location`. Records with one `group_key` are one contract.
+
+    Once it `is_compared` with the other contracts, its `fingerprints` lack those of common text.
+    """
+
+    exclusion: Exclusion
+    location: str
+    group_key: int
+    is_compared: bool
+    fingerprints: Fingerprints
 
 
 def list_patterns(directory: Path, flags: Sequence[str] = ()) -> list[str]:
@@ -81,87 +97,66 @@ def store_patterns(directory: Path, flags: Sequence[str]) -> None:
         if lines:
             content = b"\n".join([*_read_content(directory).splitlines(), *map(os.fsencode, lines), b""])
             replace_file(directory / EXCLUSIONS_FILE_NAME, content)
-        query = "REPLACE INTO exclusions (pattern, lift_count, is_lifted) VALUES (?, ?, 1)"
+        query = "REPLACE INTO patterns (pattern, lift_count, is_lifted) VALUES (?, ?, 1)"
         database.executemany(query, [(os.fsencode(pattern), lift_counts[pattern]) for pattern in ended_patterns])
+        database.execute("DELETE FROM texts WHERE generation NOT IN (SELECT generation FROM patterns)")
         _insert_lines(database, directory)
 
 
 def load_exclusions(directory: Path, patterns: Sequence[str]) -> list[Exclusion]:
     """Returns `patterns` with what is stored about them. Writes nothing."""
     with _open_database(directory, is_writable=False) as database:
-        scan_times = "scan_times" if _get_format_version(database) > 1 else "NULL"
-        query = f"""SELECT roots, forms, identities, traits, name_traits, denial_time, other_identities,
-            may_have_character_class, scan_time, {scan_times} FROM exclusions WHERE pattern = ?"""
-        rows = {pattern: database.execute(query, [os.fsencode(pattern)]).fetchone() for pattern in patterns}
-    return [_decode_exclusion(pattern, *row) if row else Exclusion(pattern) for pattern, row in rows.items()]
+        return [_select_exclusion(database, pattern) or Exclusion(pattern) for pattern in patterns]
 
 
-def load_selected_files(directory: Path) -> NDArray[numpy.int64]:
-    """Returns the sorted hashes of the file versions that a scan with all patterns has selected for reading."""
+def load_texts(directory: Path, exclusions: Sequence[Exclusion], key: bytes) -> Iterator[ExcludedText]:
+    """Yields the stored texts of `exclusions`. Raises SparsemergeError if their fingerprints have another `key`."""
     with _open_database(directory, is_writable=False) as database:
-        return numpy.sort(_select_file_hashes(database))
+        if database.execute("SELECT 1 FROM patterns WHERE key_digest != ?", [compute_key_digest(key)]).fetchone():
+            path = directory / KEY_FILE_NAME
+            raise SparsemergeError(f"{path} was lost or damaged, so a copy of excluded text would be read; {REMEDY}")
+        query = "SELECT location, group_key, is_compared, fingerprints FROM texts WHERE generation = ? ORDER BY rowid"
+        for exclusion in exclusions:
+            for location, group_key, is_compared, content in database.execute(query, [exclusion.generation]):
+                yield ExcludedText(
+                    exclusion, os.fsdecode(location), group_key, is_compared, decode_fingerprints(content)
+                )
 
 
-def save_exclusions(directory: Path, exclusions: Sequence[Exclusion], selected_files: Sequence[int] = ()) -> None:
-    """Stores what a complete walk has learned about those of `exclusions` that are in the text file.
-
-    Adds `selected_files` to the result of load_selected_files, which loses the hashes that were added longest ago.
-    """
+def save_exclusions(
+    directory: Path, exclusions: Sequence[Exclusion], texts: Sequence[ExcludedText], key: bytes
+) -> None:
+    """Adds to what is stored about those of `exclusions` that are in the text file, in one durable transaction."""
     if not _parse_lines(directory)[0]:
         return
-    query = """UPDATE exclusions SET scan_times = ?, denial_time = ?, may_have_character_class = ?, roots = ?,
-        forms = ?, identities = ?, traits = ?, name_traits = ?, other_identities = ?
-        WHERE NOT is_lifted AND pattern = ?"""
+    query = """UPDATE patterns SET roots = ?, forms = ?, identities = ?, directories = ?, may_have_character_class = ?,
+        key_digest = ? WHERE generation = ?"""
     with _open_database(directory, is_writable=True) as database:
         _insert_lines(database, directory)
+        generations = {}
         for item in exclusions:
-            texts = [json.dumps(sorted(values)) for values in (item.roots, item.forms)]
-            hash_sets = (item.identities, item.traits, item.name_traits, item.other_identities)
-            blobs = [numpy.fromiter(values, "<i8").tobytes() for values in hash_sets]
-            fields = [json.dumps(item.scan_times), item.denial_time, item.may_have_character_class]
-            database.execute(query, [*fields, *texts, *blobs, os.fsencode(item.pattern)])
-        if selected_files:
-            old_hashes, new_hashes = _select_file_hashes(database), numpy.asarray(selected_files, "<i8")
-            hashes = numpy.concatenate([old_hashes[numpy.isin(old_hashes, new_hashes, invert=True)], new_hashes])
-            database.execute("UPDATE selected_files SET hashes = ?", [hashes[-MAXIMUM_SELECTED_FILE_COUNT:].tobytes()])
+            if stored := _select_exclusion(database, item.pattern):  # Another process may have added to it.
+                generations[item] = item.generation = stored.generation
+                roots, forms = (json.dumps(sorted(values)) for values in (item.roots | stored.roots, item.forms))
+                identities = numpy.fromiter(item.identities | stored.identities, "<i8").tobytes()
+                directories = json.dumps(list((item.directories | stored.directories).items()))
+                values = [directories, item.may_have_character_class, compute_key_digest(key), item.generation]
+                database.execute(query, [roots, forms, identities, *values])
+        for text in texts:
+            if text.exclusion in generations:
+                row = [generations[text.exclusion], int(text.fingerprints[0]), os.fsencode(text.location)]
+                row += [text.group_key, text.is_compared, text.fingerprints.tobytes()]
+                database.execute("REPLACE INTO texts VALUES (?, ?, ?, ?, ?, ?)", row)
 
 
-def _select_file_hashes(database: sqlite3.Connection) -> NDArray[numpy.int64]:
-    if _get_format_version(database) == 1:
-        return numpy.empty(0, "<i8")
-    return numpy.frombuffer(database.execute("SELECT hashes FROM selected_files").fetchone()[0], "<i8")
-
-
-def _get_format_version(database: sqlite3.Connection) -> int:
-    return int(database.execute("PRAGMA user_version").fetchone()[0])
-
-
-def _decode_exclusion(
-    pattern: str,
-    roots: str,
-    forms: str,
-    identities: bytes,
-    traits: bytes,
-    name_traits: bytes,
-    denial_time: int,
-    other_identities: bytes,
-    may_have_character_class: int,
-    scan_time: int,
-    scan_times: str | None,
-) -> Exclusion:
-    """Version 1 has not stored the root of its last scan. Among dated exports, that is the last one in sorted order."""
-    return Exclusion(
-        pattern,
-        roots=set(json.loads(roots)),
-        forms=set(json.loads(forms)),
-        identities=set(numpy.frombuffer(identities, "<i8").tolist()),
-        traits=set(numpy.frombuffer(traits, "<i8").tolist()),
-        name_traits=set(numpy.frombuffer(name_traits, "<i8").tolist()),
-        denial_time=denial_time,
-        other_identities=set(numpy.frombuffer(other_identities, "<i8").tolist()),
-        may_have_character_class=bool(may_have_character_class),
-        scan_times=json.loads(scan_times) if scan_times else dict.fromkeys(json.loads(roots)[-1:], scan_time),
-    )
+def _select_exclusion(database: sqlite3.Connection, pattern: str) -> Exclusion | None:
+    query = """SELECT roots, forms, identities, directories, may_have_character_class, migration_time, generation
+        FROM patterns WHERE pattern = ? AND NOT is_lifted"""
+    if not (row := database.execute(query, [os.fsencode(pattern)]).fetchone()):
+        return None
+    roots, forms = (set(json.loads(text)) for text in row[:2])
+    identities = set(numpy.frombuffer(row[2], "<i8").tolist())
+    return Exclusion(pattern, roots, forms, identities, dict(json.loads(row[3])), *row[4:])
 
 
 def _parse_flag(flag: str) -> str:
@@ -199,50 +194,66 @@ def _list_rows(directory: Path) -> dict[str, int]:
 
 
 def _select_rows(database: sqlite3.Connection, is_lifted: bool = False) -> dict[str, int]:
-    rows = database.execute("SELECT pattern, lift_count FROM exclusions WHERE is_lifted = ?", [is_lifted])
+    rows = database.execute("SELECT pattern, lift_count FROM patterns WHERE is_lifted = ?", [is_lifted])
     return {os.fsdecode(pattern): lift_count for pattern, lift_count in rows}
 
 
 def _insert_lines(database: sqlite3.Connection, directory: Path) -> None:
     patterns, lift_counts = _parse_lines(directory)
-    query = """INSERT INTO exclusions (pattern, lift_count) VALUES (?, ?)
+    query = """INSERT INTO patterns (pattern, lift_count) VALUES (?, ?)
         ON CONFLICT (pattern) DO UPDATE SET lift_count = ?, is_lifted = 0"""
     database.executemany(query, [(os.fsencode(item), lift_counts[item], lift_counts[item]) for item in patterns])
 
 
 @contextlib.contextmanager
 def _open_database(directory: Path, is_writable: bool) -> Iterator[sqlite3.Connection]:
-    """Yields a transaction. A new database has the lines of the text file, and is in memory unless `is_writable`.
-
-    Only a writable one is migrated from version 1.
-    """
+    """Yields a transaction. Unless `is_writable`, a new or migrated database is in memory."""
     path, marker_path = directory / DATABASE_FILE_NAME, directory / MARKER_FILE_NAME
-    remedy = "restore it, or replace it with an empty file and review the contracts with --print-text"
     if marker_path.exists() and not path.exists():
-        raise SparsemergeError(f"{path} is missing, so an excluded file that has moved would be read; {remedy}")
+        raise SparsemergeError(f"{path} is missing, so excluded text that has moved would be read; {REMEDY}")
     if is_writable:
         path.touch(0o600)
     location = path if is_writable or (path.exists() and path.stat().st_size) else ":memory:"
     try:
-        with contextlib.closing(sqlite3.connect(location, LOCK_TIMEOUT_SECONDS)) as database, database:
-            database.execute("BEGIN IMMEDIATE" if is_writable else "BEGIN")
-            format_version = _get_format_version(database)
-            if format_version > FORMAT_VERSION:
-                raise sqlite3.DatabaseError(
-                    f"its format version is {format_version}, expected at most {FORMAT_VERSION}"
-                )
-            if not format_version:
-                database.execute(SCHEMA)
-                database.execute("PRAGMA user_version = 1")
-                _insert_lines(database, directory)
-                database.execute("UPDATE exclusions SET may_have_character_class = 1")
-            if is_writable and format_version < FORMAT_VERSION:
-                for statement in (*MIGRATION_STATEMENTS, f"PRAGMA user_version = {FORMAT_VERSION}"):
-                    database.execute(statement)
-            yield database
+        with contextlib.ExitStack() as resources:
+            database = resources.enter_context(contextlib.closing(sqlite3.connect(location, LOCK_TIMEOUT_SECONDS)))
+            # Without EXTRA, a power loss can restore the deleted journal, which undoes the commit.
+            database.executescript("PRAGMA synchronous = EXTRA; PRAGMA secure_delete = ON")
+            if not is_writable and _get_format_version(database) < FORMAT_VERSION:
+                database.backup(database := resources.enter_context(contextlib.closing(sqlite3.connect(":memory:"))))
+            with database:
+                database.execute("BEGIN IMMEDIATE" if is_writable else "BEGIN")
+                _migrate_database(database, directory)
+                yield database
     except sqlite3.OperationalError as error:
         raise SparsemergeError(f"cannot use {path}: {error}") from error
     except sqlite3.DatabaseError as error:
-        raise SparsemergeError(f"cannot read {path}: {error}; {remedy}") from error
+        raise SparsemergeError(f"cannot read {path}: {error}; {REMEDY}") from error
     if is_writable and not marker_path.exists():
         replace_file(marker_path, b"")
+
+
+def _get_format_version(database: sqlite3.Connection) -> int:
+    return int(database.execute("PRAGMA user_version").fetchone()[0])
+
+
+def _migrate_database(database: sqlite3.Connection, directory: Path) -> None:
+    """A new database has the lines of the text file. Versions 1 and 2 have hashes of metadata instead of texts."""
+    if (format_version := _get_format_version(database)) > FORMAT_VERSION:
+        raise sqlite3.DatabaseError(f"its format version is {format_version}, expected at most {FORMAT_VERSION}")
+    if format_version == FORMAT_VERSION:
+        return
+    for statement in SCHEMA_STATEMENTS:
+        database.execute(statement)
+    if not format_version:
+        _insert_lines(database, directory)
+        database.execute("UPDATE patterns SET may_have_character_class = 1")
+        return
+    columns = "pattern, lift_count, is_lifted, roots, forms, may_have_character_class"
+    query = (
+        f"INSERT INTO patterns ({columns}, identities, migration_time) VALUES (?, ?, ?, ?, ?, ?, ?, {time.time_ns()})"
+    )
+    for row in database.execute(f"SELECT {columns}, identities, traits, name_traits FROM exclusions").fetchall():
+        database.execute(query, [*row[:-3], b"".join(row[-3:])])
+    for table in ("exclusions", "selected_files"):
+        database.execute(f"DROP TABLE IF EXISTS {table}")

@@ -5,55 +5,47 @@ import dataclasses
 import fnmatch
 import os
 import re
+import secrets
 import unicodedata
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from sparsemerge.documents.access_thread import record_access
 
+# A line with this prefix applies to paths alone.
+SKIP_PREFIX = "skip:"
+
 
 @dataclasses.dataclass(eq=False)
 class Exclusion:
-    """A pattern, and what earlier scans have learned about it.
+    """A line of exclusions.txt, and what earlier scans have learned about it.
 
     Attributes:
         roots: The real paths of --data under which it has matched. It also applies to paths relative to those.
         forms: Its spellings relative to --data at its first match, which may depend on the working directory.
-        identities: The permanent identity and the path identity of each file and directory that it has covered,
-            the identities and traits of their copies, the identities and markers of their originals, the relative
-            identities of what has moved, and the identities of documents.pattern_remainders.
-        traits: The traits of the files that it has covered, except those that another file already had.
-        name_traits: The name and birth traits of its files and their copies at the last scan, except other files',
-            and the occurrence traits of its files.
-        denial_time: The start of the last scan, in nanoseconds, if that was denied access to a covered directory.
-        other_identities: With `denial_time`, the identities and path identities of all that it has not covered.
+        identities: The hashes of documents.identities for all that it has covered.
+        directories: The path, by identity, of each directory through which it has matched. It applies after a move.
         may_have_character_class: It may have been stored by a release before 0.5.0, in which [ began a class.
-        scan_times: The start of the last scan that saw one of its files, in nanoseconds, by the real path of --data.
-            It has the path of the last such scan, and those of earlier ones that contain it.
+        migration_time: When it was migrated from release 0.5.0, in nanoseconds, or 0.
+        generation: Differs after it was lifted or lost, and for each scan if it is not stored.
     """
 
     pattern: str
     roots: set[str] = dataclasses.field(default_factory=set)
     forms: set[str] = dataclasses.field(default_factory=set)
     identities: set[int] = dataclasses.field(default_factory=set)
-    traits: set[int] = dataclasses.field(default_factory=set)
-    name_traits: set[int] = dataclasses.field(default_factory=set)
-    denial_time: int = 0
-    other_identities: set[int] = dataclasses.field(default_factory=set)
+    directories: dict[int, str] = dataclasses.field(default_factory=dict)
     may_have_character_class: bool = False
-    scan_times: dict[str, int] = dataclasses.field(default_factory=dict)
+    migration_time: int = 0
+    generation: int = dataclasses.field(default_factory=lambda: secrets.randbits(63))
 
-    def get_scan_time(self, real_root: str) -> int:
-        """Returns the start of the last scan, if possible of one that was not limited to a part of `real_root`."""
-        times = [
-            value for root, value in self.scan_times.items() if root == real_root or not is_inside(root, real_root)
-        ]
-        return max(times, default=min(self.scan_times.values(), default=0))
+    @property
+    def is_skip(self) -> bool:
+        """Whether it only omits the paths that it matches."""
+        return self.pattern.startswith(SKIP_PREFIX)
 
-    def record_scan_time(self, real_root: str, scan_time: int) -> None:
-        """Updates `scan_times`."""
-        self.scan_times = {root: value for root, value in self.scan_times.items() if is_inside(real_root, root)}
-        self.scan_times[real_root] = scan_time
+    def __str__(self) -> str:
+        return f"--{'skip' if self.is_skip else 'exclude'} {self.pattern.removeprefix(SKIP_PREFIX).strip()!r}"
 
 
 def compile_patterns(patterns: Iterable[str]) -> re.Pattern[str]:
@@ -100,6 +92,13 @@ class PathMatcher:
             if any(map(expression.match, self._list_texts(path, exclusion.roots, uses_current_root)))
         }
 
+    def match_contract(self, value: str) -> set[Exclusion]:
+        """Returns the exclusions that match the "contract" value of a record, as a whole or as a path."""
+        parts = value.replace("\\", "/").split("/")
+        texts = [text for count in range(len(parts)) for text in list_spellings("/".join(parts[: count + 1]))]
+        expressions = self._expressions.items() if any(map(self._any_expression.match, texts)) else ()
+        return {item for item, expression in expressions if not item.is_skip and any(map(expression.match, texts))}
+
     def match_character_classes(self, path: str) -> list[Exclusion]:
         """Returns the exclusions that may have matched `path` before 0.5.0, because [ began a class."""
         texts = self._list_texts(path, ()) if self._class_expressions else ()
@@ -123,7 +122,7 @@ class PathMatcher:
 
     def _list_forms(self, exclusion: Exclusion) -> set[str]:
         """The pattern may be relative to the root or to the working directory, or absolute."""
-        normalized = os.path.normpath(exclusion.pattern.replace("\\", "/"))
+        normalized = os.path.normpath(exclusion.pattern.removeprefix(SKIP_PREFIX).strip().replace("\\", "/"))
         forms = {normalized, normalized.lstrip("/"), *exclusion.forms}
         record_access(normalized)
         with contextlib.suppress(FileNotFoundError):  # The working directory was deleted.

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 import numpy
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from sparsemerge.errors import SparsemergeError
 
@@ -18,17 +18,10 @@ SHINGLE_WORDS = 5
 SKETCH_LENGTH = 512
 # The Jaccard similarity of two sets of shingles. Replacing every 20th word gives 0.6.
 MINIMUM_SIMILARITY = 0.55
-# A file's new text is an edit of its old one if they share text. Unrelated sketches agree in 0.004 of their bytes.
-MINIMUM_EDIT_SIMILARITY = 0.03
 # Two sketches are compared if they agree in one of this many bands of 4 bytes.
 BAND_COUNT = 48
 # Bounds the comparisons among the many contracts that share a band because they share boilerplate.
 MAXIMUM_NEIGHBORS = 16
-# The distance of two texts is the number of their different shingles per common one. Two contracts from one form have
-# twice the distance that each has from the blank form. A draft is closer to its contract by a larger factor.
-MINIMUM_DRAFT_DISTANCE_RATIO = 2.5
-# In bytes of a sketch. It keeps the sampling error among near-identical forms from reaching that ratio.
-DISTANCE_MARGIN = 4
 COMPARISON_BLOCK_LENGTH = 1024
 _GENERATOR = numpy.random.RandomState(0)
 MULTIPLIERS = _GENERATOR.randint(2**32, size=(16, 1), dtype=numpy.uint32) | 1
@@ -42,24 +35,19 @@ INDEX_ENTRY = numpy.dtype([("sketch", "u1", SKETCH_LENGTH), ("previous", "i4", B
 
 def compute_sketch(text: str) -> bytes:
     """Returns a byte of the first shingle hash after each sample point. Letter case and punctuation are ignored."""
-    shingles = _hash_shingles(text)
+    shingles = hash_shingles(text, numpy.uint32)
     ring = numpy.sort(MULTIPLIERS * shingles, axis=None)  # Several hashes per shingle equalize their probabilities.
     return (ring.take(ring.searchsorted(SAMPLE_POINTS), mode="wrap") % 251).astype(numpy.uint8).tobytes()
 
 
-def compute_overlap(first_text: str, second_text: str) -> float:
-    """Returns the fraction of the shorter text's shingles that the longer one contains."""
-    shorter, longer = sorted((numpy.unique(_hash_shingles(text)) for text in (first_text, second_text)), key=len)
-    return float(numpy.isin(shorter, longer, assume_unique=True).mean())
-
-
-def _hash_shingles(text: str) -> NDArray[numpy.uint32]:
+def hash_shingles(text: str, hash_type: DTypeLike) -> numpy.ndarray:
+    """Returns a hash of each sequence of SHINGLE_WORDS words, or of all words of a shorter text."""
     if not text.isascii():
         text = " ".join(UNSPACED_CHARACTER.split(unicodedata.normalize("NFKC", PUNCTUATION.sub(" ", text))))
     words = text.lower().encode().translate(PUNCTUATION_TO_SPACE).split() or [text.encode()]
-    hashes = numpy.fromiter(map(zlib.crc32, words), numpy.uint32, len(words))
+    hashes = numpy.fromiter(map(zlib.crc32, words), hash_type, len(words))
     width = min(SHINGLE_WORDS, len(words))
-    shingles = numpy.zeros(len(words) - width + 1, numpy.uint32)
+    shingles = numpy.zeros(len(words) - width + 1, hash_type)
     for offset in range(width):
         shingles = (shingles + hashes[offset : offset + len(shingles)]) * MULTIPLIERS[offset]
         shingles ^= shingles >> 15
@@ -105,57 +93,6 @@ def group_sketches(
     return representatives, numpy.isin(representatives, representatives[is_ambiguous])
 
 
-def compute_similarity(first: bytes, second: bytes) -> float:
-    """Estimates the Jaccard similarity of the texts of two sketches."""
-    is_equal = numpy.frombuffer(first, numpy.uint8) == numpy.frombuffer(second, numpy.uint8)
-    return float(is_equal.mean())
-
-
-def match_sketches(
-    sketches: Iterable[bytes], new_count: int, old_count: int, retained_count: int, directory: Path
-) -> NDArray[numpy.int32]:
-    """Returns for each new sketch the index of the old one that it replaces, or -1.
-
-    `sketches` has the new, the old and then the retained ones. A more similar retained sketch cancels a match.
-    An old sketch is matched only with the most similar new one, and not with all contracts from the same form.
-    """
-    values, previous = _index_sketches(sketches, new_count + old_count + retained_count, directory)
-    is_candidate = numpy.arange(len(previous)) < new_count
-    matches, similarities = numpy.full(new_count, -1, numpy.int32), numpy.zeros(new_count)
-    for old_index in numpy.flatnonzero(previous[new_count:].max(axis=1) >= 0):
-        index = new_count + old_index
-        candidates = numpy.setdiff1d(_list_neighbors(previous, is_candidate, index), [-1])
-        scores = (values[candidates] == values[index]).mean(axis=1)
-        if old_index >= old_count:
-            matches[candidates[scores > similarities[candidates]]] = -1
-        elif (similarity := scores.max(initial=0)) >= MINIMUM_SIMILARITY:
-            new_index = candidates[scores.argmax()]
-            if similarity > similarities[new_index]:
-                matches[new_index], similarities[new_index] = old_index, similarity
-    return matches
-
-
-def find_earlier_drafts(sketches: Iterable[bytes], count: int, new_count: int, directory: Path) -> NDArray[numpy.int32]:
-    """Returns for each of the last `new_count` sketches the index of the most similar earlier one, or -1.
-
-    There is no match if MAXIMUM_NEIGHBORS sketches are about as similar, because those only share a form.
-    """
-    values, previous = _index_sketches(sketches, count, directory, is_cyclic=True)
-    is_candidate, first_index = numpy.ones(count + 1, bool), count - new_count
-    matches = numpy.full(new_count, -1, numpy.int32)
-    for index in first_index + numpy.flatnonzero(previous[first_index:].max(axis=1) >= 0):
-        candidates = numpy.unique(_list_neighbors(previous, is_candidate, index))
-        candidates = candidates[(candidates >= 0) & (candidates != index)]
-        equal_counts = (values[candidates] == values[index]).sum(axis=1, dtype=numpy.uint16)
-        earlier_counts = equal_counts[: candidates.searchsorted(index)]
-        if earlier_counts.max(initial=0) < MINIMUM_SIMILARITY * SKETCH_LENGTH:
-            continue
-        distances, nearest = (SKETCH_LENGTH + DISTANCE_MARGIN - equal_counts) / equal_counts, earlier_counts.argmax()
-        if (distances < MINIMUM_DRAFT_DISTANCE_RATIO * distances[nearest]).sum() < MAXIMUM_NEIGHBORS:
-            matches[index - first_index] = candidates[nearest]
-    return matches
-
-
 def _list_neighbors(
     previous: NDArray[numpy.int32], is_candidate: NDArray[numpy.bool_], index: numpy.intp
 ) -> list[NDArray[numpy.int32]]:
@@ -175,12 +112,9 @@ def _select_similar(values: NDArray[numpy.uint8], candidates: NDArray[numpy.intp
 
 
 def _index_sketches(
-    sketches: Iterable[bytes], count: int, directory: Path, is_cyclic: bool = False
+    sketches: Iterable[bytes], count: int, directory: Path
 ) -> tuple[NDArray[numpy.uint8], NDArray[numpy.int32]]:
-    """Returns, mapped from a file in `directory`, the sketches and the previous index with an equal band, or -1.
-
-    With `is_cyclic`, the last of several indices with an equal band precedes the first.
-    """
+    """Returns, mapped from a file in `directory`, the sketches and the previous index with an equal band, or -1."""
     with tempfile.TemporaryFile(dir=directory) as file:
         try:  # Otherwise a full disk raises SIGBUS at a write to the mapping.
             os.posix_fallocate(file.fileno(), 0, size := (count + 1) * INDEX_ENTRY.itemsize)
@@ -196,7 +130,4 @@ def _index_sketches(
         order = band.argsort(kind="stable")
         is_equal = band[order[1:]] == band[order[:-1]]
         previous[order[1:][is_equal], band_index] = order[:-1][is_equal]
-        if is_cyclic:
-            bounds = numpy.flatnonzero(numpy.diff(is_equal, prepend=False, append=False))
-            previous[order[bounds[::2]], band_index] = order[bounds[1::2]]
     return values, previous

@@ -8,7 +8,8 @@ from typing import Any
 import torch
 
 from sparsemerge.agent.client import Task
-from sparsemerge.documents.corpus import PASSAGE_LENGTH, Corpus
+from sparsemerge.documents.corpus import Corpus
+from sparsemerge.documents.corpus_scan import PASSAGE_LENGTH
 from sparsemerge.privacy.mechanism import GaussianMechanism
 from sparsemerge.privacy.steps import choose_batches
 from sparsemerge.training.examples import ExampleEncoder, Record, read_public_text

@@ -1,0 +1,119 @@
+"""The SQLite file of a corpus."""
+
+import logging
+import os
+import sqlite3
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from sparsemerge.documents.contracts import decode_record
+from sparsemerge.documents.fingerprints import Fingerprints, decode_fingerprints
+
+logger = logging.getLogger(__name__)
+
+# Increase it also when a reader's output changes: the files of a corpus of an earlier version are read again.
+FORMAT_VERSION = 9
+# A row of `contracts` is one distinct text, and `copies` lists the files that hold it. `group_key` is the digest of its
+# "contract" field, or else its own digest. `unit` is the `group_key` of the group's representative draft. The first
+# row of a group has the group's sketch. A `checksum` identifies the texts from which a sketch or the units were made.
+# `dependencies` lists the files on which the contracts of a file depend: itself, and what a web page links.
+# Until a scan has applied the exclusions to a contract, its `is_held_out` is NULL: see also documents.evaluation_set.
+# A corpus before version 6 lacks these tables. It is rebuilt, and so loses its evaluation set.
+VERSION_6_SCHEMA = """
+CREATE TABLE files (id INTEGER PRIMARY KEY, path BLOB UNIQUE, signature TEXT, contract_count INTEGER, scan INTEGER);
+CREATE TABLE dependencies (file INTEGER REFERENCES files ON DELETE CASCADE, path BLOB, signature TEXT);
+CREATE TABLE problems (file INTEGER REFERENCES files ON DELETE CASCADE, kind TEXT, message TEXT);
+CREATE TABLE contracts (
+    id INTEGER PRIMARY KEY, digest INTEGER UNIQUE, objective TEXT, length INTEGER, group_key INTEGER,
+    unit INTEGER, is_held_out INTEGER);
+CREATE TABLE copies (
+    file INTEGER REFERENCES files ON DELETE CASCADE, contract INTEGER, PRIMARY KEY (file, contract)) WITHOUT ROWID;
+CREATE TABLE sketches (
+    contract INTEGER PRIMARY KEY REFERENCES contracts ON DELETE CASCADE, checksum INTEGER, sketch BLOB);
+CREATE TABLE absent_files (path BLOB UNIQUE);
+CREATE TABLE absent_contracts (digest INTEGER PRIMARY KEY, is_held_out INTEGER);
+CREATE TABLE grouping (checksum INTEGER);
+CREATE TABLE samples (
+    contract INTEGER REFERENCES contracts ON DELETE CASCADE, objective TEXT, key INTEGER, text TEXT,
+    UNIQUE (contract, key));
+CREATE INDEX dependencies_by_file ON dependencies (file);
+CREATE INDEX problems_by_file ON problems (file);
+CREATE INDEX copies_by_contract ON copies (contract);
+CREATE INDEX contracts_by_group ON contracts (objective, group_key);
+CREATE VIEW passages AS SELECT samples.rowid AS rowid, file, key, text FROM copies JOIN samples USING (contract);
+"""
+VERSION_9_CHANGES = """
+ALTER TABLE files ADD COLUMN approval_key TEXT;
+CREATE INDEX files_with_doubts ON files (approval_key) WHERE approval_key IS NOT NULL;
+CREATE TABLE fingerprints (contract INTEGER PRIMARY KEY REFERENCES contracts ON DELETE CASCADE, content BLOB);
+CREATE TABLE settings (name TEXT PRIMARY KEY, value TEXT);
+CREATE TABLE evaluation_contracts (digest INTEGER UNIQUE, objective TEXT, group_key INTEGER, content BLOB);
+CREATE TABLE dropped_passages (objective TEXT, key INTEGER, PRIMARY KEY (objective, key)) WITHOUT ROWID;
+CREATE TABLE former_contracts (digest INTEGER PRIMARY KEY, content BLOB);
+INSERT INTO former_contracts SELECT digest, NULL FROM absent_contracts WHERE NOT is_held_out;
+DROP TABLE absent_contracts;
+DROP TABLE IF EXISTS removed_sketches;
+"""
+# The journal of a withdrawal has the old text. Its deletion is the commit, and EXTRA makes that deletion durable.
+CONNECTION_SETTINGS = """
+PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON; PRAGMA journal_mode = DELETE; PRAGMA synchronous = EXTRA;
+PRAGMA temp_store = MEMORY; PRAGMA cache_size = -65536;
+"""
+
+
+class CorpusDatabase(sqlite3.Connection):
+    """A connection to the file at `path`, which it creates or migrates."""
+
+    def __init__(self, path: Path) -> None:
+        path.touch(0o600)
+        super().__init__(path)
+        self.directory = path.parent
+        if (format_version := self.query_number("PRAGMA user_version")) > FORMAT_VERSION:
+            raise sqlite3.DatabaseError(f"its format version is {format_version}, expected at most {FORMAT_VERSION}")
+        self.executescript(CONNECTION_SETTINGS)
+        if format_version == FORMAT_VERSION:
+            return
+        if format_version:
+            logger.info("rebuilding %s from the files, because its format version is %d", path, format_version)
+        script = VERSION_9_CHANGES if format_version < 9 else ""
+        if format_version < 6:
+            query = "SELECT type, name FROM sqlite_master WHERE type IN ('table', 'view') ORDER BY rowid DESC"
+            script = "".join(f"DROP {kind} {name};" for kind, name in self.execute(query)) + VERSION_6_SCHEMA + script
+        self.executescript(
+            f"BEGIN; {script} UPDATE files SET signature = NULL; PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
+        )
+
+    def query_number(self, query: str, *parameters: object) -> int:
+        """Returns the only value of the only row, or 0 for NULL."""
+        return self.execute(query, parameters).fetchone()[0] or 0
+
+    def replace_setting(self, name: str, value: str) -> str:
+        """Returns the previous value, or ""."""
+        (previous,) = self.execute("SELECT max(value) FROM settings WHERE name = ?", [name]).fetchone()
+        self.execute("REPLACE INTO settings VALUES (?, ?)", [name, value])
+        return previous or ""
+
+    def iterate_fingerprints(self, condition: str = "TRUE", *parameters: object) -> Iterator[tuple[int, Fingerprints]]:
+        """Yields the id and the fingerprints of each row of `contracts` that meets the SQL `condition`."""
+        query = "SELECT id, content FROM contracts NOT INDEXED CROSS JOIN fingerprints ON contract = id"
+        rows = self.execute(f"{query} WHERE {condition}", parameters)
+        return ((contract_id, decode_fingerprints(content)) for contract_id, content in rows)
+
+    def list_passage_records(self, contract_id: int) -> list[tuple[int, dict[str, Any]]]:
+        """Returns the key and the record of each passage, in the order of the text."""
+        rows = self.execute("SELECT key, objective, text FROM samples WHERE contract = ? ORDER BY rowid", [contract_id])
+        return [(key, decode_record(objective, text)) for key, objective, text in rows]
+
+    def list_group_passages(self, objective: str, group_key: int) -> list[int]:
+        """Returns the keys of the passages of the contracts with `group_key`."""
+        query = """SELECT DISTINCT key FROM contracts CROSS JOIN samples ON contract = id
+            WHERE contracts.objective = ? AND group_key = ? ORDER BY key"""
+        return [key for (key,) in self.execute(query, [objective, group_key])]
+
+    def get_record(self, key: int) -> dict[str, Any]:
+        """Returns a passage as {"text"}, or a whole record as {"prompt", "completion"} or {"messages"} with "path"."""
+        query = """SELECT objective, text, path FROM samples JOIN copies USING (contract) JOIN files ON id = file
+            WHERE objective IN ('text', 'completion', 'chat') AND key = ? LIMIT 1"""
+        objective, text, path = self.execute(query, [key]).fetchone()
+        return decode_record(objective, text) | ({} if objective == "text" else {"path": os.fsdecode(path)})

@@ -1,0 +1,224 @@
+"""Updates a corpus from the files."""
+
+import collections
+import contextlib
+import dataclasses
+import functools
+import hashlib
+import os
+import stat
+import time
+import zlib
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+
+from sparsemerge.documents import evaluation_set
+from sparsemerge.documents.contracts import Contract
+from sparsemerge.documents.corpus_database import CorpusDatabase
+from sparsemerge.documents.corpus_units import CHECKSUM_SHIFT, assign_units, get_compared_text
+from sparsemerge.documents.extraction import Problem
+from sparsemerge.documents.fingerprints import compute_key_digest
+from sparsemerge.documents.parallel_reading import read_files
+from sparsemerge.documents.selection import Candidate, Selection
+from sparsemerge.documents.similarity import compute_sketch
+
+PASSAGE_LENGTH = 4000
+COMMIT_INTERVAL_SECONDS = 5
+INSERT_ABSENT_FILES = "REPLACE INTO absent_files (path) SELECT path FROM files WHERE contract_count AND {}"
+HAS_PROBLEM = "EXISTS (SELECT 1 FROM problems WHERE file = files.id AND kind = '{}')"
+# Sorting once after the first scan avoids a random write per passage. The temporary files hold no text.
+CREATE_KEY_INDEX = """
+PRAGMA temp_store = FILE; CREATE INDEX IF NOT EXISTS samples_by_key ON samples (objective, key, contract);
+PRAGMA temp_store = MEMORY;
+"""
+
+
+@dataclasses.dataclass(frozen=True)
+class _IndexedContract:
+    candidate: Candidate
+    digest: int
+    passages: dict[int, str]
+    sketch: bytes | None
+
+
+class CorpusScan:
+    """Applies `selection` to `database`. An interrupted scan resumes."""
+
+    def __init__(self, database: CorpusDatabase, selection: Selection) -> None:
+        self._database, self._selection = database, selection
+
+    def read_files(self, may_be_read: Callable[[bytes], bool]) -> None:
+        """Reads new and changed files, and forgets removed and excluded ones. Reports each that may not be read."""
+        signatures: collections.deque[str | None] = collections.deque()
+
+        def record_signature(item: Path | Problem) -> Path | Problem:
+            """Precedes the read, so that the next scan detects a change during it."""
+            signatures.append(get_signature(os.fsencode(item)) if isinstance(item, Path) else None)
+            return item
+
+        with self._update_contracts():
+            self._invalidate_files()
+            scan, commit_time = self._database.query_number("SELECT max(scan) FROM files") + 1, time.monotonic()
+            items = map(record_signature, self._list_changed_files(scan, may_be_read))
+            for path, results in read_files(items, self._index_contract):
+                self._add_file(path, signatures.popleft(), scan, results)
+                if time.monotonic() - commit_time > COMMIT_INTERVAL_SECONDS:
+                    self._database.commit()
+                    commit_time = time.monotonic()
+            self._database.execute(INSERT_ABSENT_FILES.format("scan != ?"), [scan])
+            self._database.execute("DELETE FROM files WHERE scan != ?", [scan])
+
+    def drop_files(self, file_ids: Iterable[int]) -> None:
+        """Reports the files as skipped. Without any, it only applies the texts that `selection` has added."""
+        query = "SELECT path, scan FROM files WHERE id = ?"
+        detail = "it changed during a scan, and is read at the next start"
+        with self._update_contracts():
+            for path, scan in [self._database.execute(query, [file_id]).fetchone() for file_id in file_ids]:
+                self._add_file(Path(os.fsdecode(path)), None, scan, [Problem(os.fsdecode(path), "skipped", detail)])
+
+    @contextlib.contextmanager
+    def _update_contracts(self) -> Iterator[None]:
+        """Encloses a transaction that changes `files`, and then updates the contracts, their units and the split."""
+        with self._database:
+            yield
+            self._delete_unused_contracts()
+        with self._database:
+            self._withhold_contracts()
+            self._delete_unused_contracts()
+        self._database.executescript(CREATE_KEY_INDEX)
+        with self._database:
+            assign_units(self._database)
+            evaluation_set.split_new_contracts(self._database, self._selection.key)
+
+    def _delete_unused_contracts(self) -> None:
+        condition = "id NOT IN (SELECT contract FROM copies)"
+        evaluation_set.record_former_contracts(self._database, condition, self._selection.key)
+        self._database.execute(f"DELETE FROM contracts WHERE {condition}")
+
+    def _invalidate_files(self) -> None:
+        """Makes the scan read each file whose contracts depend on a setting that has changed."""
+        database, selection, query = self._database, self._selection, "UPDATE files SET signature = NULL"
+        if database.replace_setting("key", key_digest := compute_key_digest(selection.key)) != key_digest:
+            database.execute("DELETE FROM fingerprints")
+            database.execute(query)
+            evaluation_set.restore_evaluation_set(database, selection.key)
+        if database.replace_setting("redaction", selection.redactor.revision) != selection.redactor.revision:
+            database.execute(query)
+        generations = {str(exclusion.generation) for exclusion in selection.exclusions}
+        if not generations.issuperset(database.replace_setting("exclusions", " ".join(generations)).split()):
+            database.execute(f"{query} WHERE {HAS_PROBLEM.format('excluded')}")
+
+    def _list_changed_files(self, scan: int, may_be_read: Callable[[bytes], bool]) -> Iterator[Path | Problem]:
+        """Omits the files that need not be read again, and marks them as seen by `scan`."""
+        query = f"""SELECT id, signature, contract_count, approval_key, {HAS_PROBLEM.format("unreadable")},
+            {HAS_PROBLEM.format("quarantined")} FROM files WHERE path = ?"""
+        resolve_directory = functools.lru_cache(maxsize=1)(os.path.realpath)
+        for item in self._selection.list_files():
+            if isinstance(item, Problem):
+                yield item
+                continue
+            row = self._database.execute(query, [path := os.fsencode(item)]).fetchone()
+            file_id, signature, contract_count, approval_key, is_unreadable, is_quarantined = row or [None] * 6
+            is_changed = signature != get_signature(path, resolve_directory)
+            is_changed |= bool(approval_key) and (approval_key in self._selection.approved_keys) == is_quarantined
+            # A file that could not be read is tried again, because the cause may have been temporary.
+            if (is_changed or is_unreadable) and may_be_read(path):
+                yield item
+            elif is_changed or (contract_count and not may_be_read(path)):  # Another command may have read it.
+                yield Problem(str(item), "skipped", "it is new to the running trainer, and is read at the next start")
+            else:
+                self._database.execute("UPDATE files SET scan = ? WHERE id = ?", [scan, file_id])
+
+    def _index_contract(self, contract: Contract) -> _IndexedContract:
+        candidate = self._selection.create_candidate(contract)
+        contract = candidate.contract
+        content = contract.identifying_text
+        if contract.objective == "text":
+            texts = (content[start : start + PASSAGE_LENGTH] for start in range(0, len(content), PASSAGE_LENGTH))
+            passages = {compute_key(text, "text"): text for text in texts}
+        else:
+            passages = {compute_key(content, contract.objective): contract.text}
+        digest = compute_key(content, contract.objective + (ascii(contract.group) if contract.group else ""))
+        sketch = None if contract.group else compute_sketch(get_compared_text(contract.training_record))
+        return _IndexedContract(candidate, digest, passages, sketch)
+
+    def _add_file(
+        self, path: Path, signature: str | None, scan: int, results: Iterable[_IndexedContract | Problem]
+    ) -> None:
+        execute, encoded_path = self._database.execute, os.fsencode(path)
+        execute("DELETE FROM files WHERE path = ?", [encoded_path])
+        file_id = execute("INSERT INTO files VALUES (NULL, ?, NULL, 0, ?, NULL)", [encoded_path, scan]).lastrowid
+        contract_count, linked_paths, approval_key = 0, set[bytes](), None
+        for result in results:
+            if not isinstance(result, Problem):
+                approval_key = result.candidate.contract.approval_key or None
+                linked_paths.update(map(os.fsencode, result.candidate.contract.linked_paths))
+                if not (problem := result.candidate.exclusion_problem or result.candidate.quarantine_problem):
+                    contract_count += 1
+                    execute("REPLACE INTO copies VALUES (?, ?)", [file_id, self._add_contract(result)])
+                    continue
+            else:
+                problem = result
+            execute("INSERT INTO problems VALUES (?, ?, ?)", [file_id, problem.kind, str(problem)])
+        if contract_count:
+            rows = [(encoded_path, signature), *((linked, get_signature(linked)) for linked in sorted(linked_paths))]
+            self._database.executemany("INSERT INTO dependencies VALUES (?, ?, ?)", [(file_id, *row) for row in rows])
+        # Without a signature, each scan reads the file again.
+        query = "UPDATE files SET contract_count = ?, signature = ?, approval_key = ? WHERE id = ?"
+        execute(query, [contract_count, None if linked_paths else signature, approval_key, file_id])
+
+    def _add_contract(self, indexed: _IndexedContract) -> int | None:
+        execute, contract = self._database.execute, indexed.candidate.contract
+        contract_id: int | None = self._database.query_number(
+            "SELECT max(id) FROM contracts WHERE digest = ?", indexed.digest
+        )
+        if not contract_id:
+            group_key = compute_key(ascii(contract.group), "group") if contract.group else indexed.digest
+            query = "INSERT INTO contracts (digest, objective, length, group_key) VALUES (?, ?, ?, ?)"
+            contract_id = execute(query, [indexed.digest, contract.objective, len(contract.text), group_key]).lastrowid
+            rows = [(contract_id, contract.objective, key, text) for key, text in indexed.passages.items()]
+            self._database.executemany("INSERT INTO samples VALUES (?, ?, ?, ?)", rows)
+            if indexed.sketch:
+                values = [contract_id, indexed.digest >> CHECKSUM_SHIFT, indexed.sketch]
+                execute("INSERT INTO sketches VALUES (?, ?, ?)", values)
+        execute(
+            "INSERT OR IGNORE INTO fingerprints VALUES (?, ?)", [contract_id, indexed.candidate.fingerprints.tobytes()]
+        )
+        return contract_id
+
+    def _withhold_contracts(self) -> None:
+        """Replaces each copy of a contract that overlaps excluded text by a problem of its file."""
+        database, selection = self._database, self._selection
+        selection.compare_new_texts(fingerprints for _, fingerprints in database.iterate_fingerprints())
+        revision = selection.compute_text_revision()
+        condition = (
+            "is_held_out IS NULL" if database.replace_setting("excluded_texts", revision) == revision else "TRUE"
+        )
+        query, file_ids = "SELECT file, path FROM copies JOIN files ON id = file WHERE contract = ?", set[tuple[int]]()
+        for contract_id, fingerprints in database.iterate_fingerprints(condition) if revision else ():
+            if detail := selection.describe_overlap(fingerprints):
+                for file_id, path in database.execute(query, [contract_id]).fetchall():
+                    message = str(Problem(os.fsdecode(path), "excluded", detail))
+                    database.execute("INSERT INTO problems VALUES (?, 'excluded', ?)", [file_id, message])
+                    file_ids.add((file_id,))
+                database.execute("DELETE FROM copies WHERE contract = ?", [contract_id])
+        count = "(SELECT count(*) FROM copies WHERE file = ?1)"
+        database.executemany(f"UPDATE files SET contract_count = {count} WHERE id = ?1", file_ids)
+        database.executemany(f"DELETE FROM dependencies WHERE file = ?1 AND NOT {count}", file_ids)
+
+
+def get_signature(path: bytes, resolve_directory: Callable[[bytes], bytes] = os.path.realpath) -> str:
+    """Includes the real location, because a file keeps its status when its directory is moved behind a link."""
+    try:
+        status, location = os.lstat(path), resolve_directory(path.rpartition(b"/")[0])
+        if stat.S_ISLNK(status.st_mode):
+            status = os.lstat(location := os.path.realpath(path))
+    except OSError:
+        return ""  # read_file reports the cause.
+    return f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns} {zlib.crc32(location)}"
+
+
+def compute_key(text: str, kind: str) -> int:
+    """Returns a digest of 63 bits."""
+    content = text if kind == "text" else f"{kind}\0{text}"
+    return int.from_bytes(hashlib.sha256(content.encode()).digest()[:8]) >> 1

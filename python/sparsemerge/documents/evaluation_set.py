@@ -1,0 +1,149 @@
+"""Chooses a corpus's evaluation set once, and keeps the passages that overlap it out of training.
+
+`evaluation_contracts` keeps its fingerprints, also while a contract is absent. `former_contracts` keeps a sample of
+those of each removed contract that was trained on, so that no later draft of it is chosen. Neither has any text.
+"""
+
+import itertools
+import math
+from collections.abc import Iterable
+
+from sparsemerge.documents.corpus_database import CorpusDatabase
+from sparsemerge.documents.fingerprints import Fingerprints, compute_fingerprints, decode_fingerprints
+from sparsemerge.documents.overlap import OverlapIndex
+
+HELD_OUT_PERIOD = 20
+# A larger unit is a standard form, which can be most of a member's data.
+MAXIMUM_UNIT_SIZE = 50
+# Contracts are added only while fewer are present, and then until they have this many passages.
+MINIMUM_CONTRACT_COUNT, PASSAGE_COUNT = 2, 2048
+FORMER_FINGERPRINT_COUNT = 128
+# The values of `is_held_out`. The overlapping passages of a contract with OVERLAP are in `dropped_passages`.
+OVERLAP, TRAINING, EVALUATION = -1, 0, 1
+# The representatives of one unit in HELD_OUT_PERIOD, and the drafts of the evaluation set, if they are entirely new.
+SELECT_CANDIDATES = f"""SELECT group_key FROM contracts WHERE objective = ?1 GROUP BY group_key
+    HAVING count(is_held_out) = 0 AND NOT max(digest IN (SELECT digest FROM former_contracts))
+        AND (max(id IN (SELECT id FROM temp.successors)) OR group_key IN (
+            SELECT unit FROM contracts WHERE objective = ?1 AND unit % {HELD_OUT_PERIOD} = 0
+            GROUP BY unit HAVING count(*) <= {MAXIMUM_UNIT_SIZE}))
+    ORDER BY group_key"""
+IN_GROUP = "objective = ? AND group_key = ?"
+
+
+def split_new_contracts(database: CorpusDatabase, key: bytes) -> None:
+    """Sets each missing `is_held_out`. `key` is that of the fingerprints."""
+    execute = database.execute
+    for (objective,) in execute("SELECT DISTINCT objective FROM contracts WHERE is_held_out IS NULL").fetchall():
+        execute(
+            f"UPDATE contracts SET is_held_out = {EVALUATION} WHERE digest IN (SELECT digest FROM evaluation_contracts)"
+        )
+        query = f"SELECT count(DISTINCT group_key) FROM contracts WHERE objective = ? AND is_held_out = {EVALUATION}"
+        if database.query_number(query, objective) < MINIMUM_CONTRACT_COUNT:
+            _add_contracts(database, objective)
+        _drop_overlaps(database, objective, key)
+    execute("DELETE FROM former_contracts WHERE digest IN (SELECT digest FROM contracts)")
+    query = f"""SELECT 1 FROM samples CROSS JOIN contracts ON id = contract WHERE samples.objective = ?1
+        AND key NOT IN (SELECT key FROM dropped_passages WHERE objective = ?1)
+        GROUP BY key HAVING max(is_held_out) < {EVALUATION} LIMIT 1"""
+    for (objective,) in execute("SELECT DISTINCT objective FROM contracts").fetchall():
+        if not execute(query, [objective]).fetchone():  # Holding out would leave nothing to train on.
+            execute(f"UPDATE contracts SET is_held_out = {TRAINING} WHERE objective = ?", [objective])
+            execute("DELETE FROM dropped_passages WHERE objective = ?", [objective])
+            execute("DELETE FROM evaluation_contracts WHERE objective = ?", [objective])
+
+
+def record_former_contracts(database: CorpusDatabase, condition: str, key: bytes) -> None:
+    """Precedes the deletion of the contracts that meet the SQL `condition`."""
+    query = f"""SELECT id, digest, content FROM contracts LEFT JOIN fingerprints ON contract = id
+        WHERE is_held_out = {TRAINING} AND {condition}"""
+    for contract_id, digest, content in database.execute(query):
+        fingerprints = decode_fingerprints(content) if content else _compute_from_passages(database, contract_id, key)
+        sample = fingerprints[:: math.ceil(len(fingerprints) / FORMER_FINGERPRINT_COUNT)]
+        database.execute("REPLACE INTO former_contracts VALUES (?, ?)", [digest, sample.tobytes()])
+
+
+def restore_evaluation_set(database: CorpusDatabase, key: bytes) -> None:
+    """Derives it from the held-out contracts of an earlier format, or from those that had another `key`."""
+    database.execute("DELETE FROM evaluation_contracts")
+    database.execute("UPDATE former_contracts SET content = NULL")
+    for (objective,) in database.execute("SELECT DISTINCT objective FROM contracts").fetchall():
+        condition = f"objective = ? AND is_held_out = {EVALUATION}"
+        query = f"SELECT DISTINCT group_key FROM contracts WHERE {condition} ORDER BY group_key"
+        for group_key in _limit_groups(database, objective, database.execute(query, [objective]).fetchall()):
+            query = f"SELECT id, digest FROM contracts WHERE {condition} AND group_key = ?"
+            for contract_id, digest in database.execute(query, [objective, group_key]):
+                row = [digest, objective, group_key, _compute_from_passages(database, contract_id, key).tobytes()]
+                database.execute("INSERT INTO evaluation_contracts VALUES (?, ?, ?, ?)", row)
+    database.execute(f"UPDATE contracts SET is_held_out = NULL WHERE is_held_out = {EVALUATION}")
+
+
+def _compute_from_passages(database: CorpusDatabase, contract_id: int, key: bytes) -> Fingerprints:
+    records = [record for _, record in database.list_passage_records(contract_id)]
+    return compute_fingerprints({"text": "".join(item["text"] for item in records)} if records[1:] else records[0], key)
+
+
+def _limit_groups(database: CorpusDatabase, objective: str, rows: Iterable[tuple[int]]) -> Iterable[int]:
+    passage_count = 0
+    for (group_key,) in rows:
+        yield group_key
+        if (passage_count := passage_count + len(database.list_group_passages(objective, group_key))) >= PASSAGE_COUNT:
+            return
+
+
+def _load_texts(rows: Iterable[tuple[int, int, bytes]]) -> tuple[list[int], list[list[Fingerprints]]]:
+    """Takes rows of a digest, a group key and fingerprints, sorted by group. Returns the digests and the texts."""
+    groups = [list(group) for _, group in itertools.groupby(rows, lambda row: row[1])]
+    return [row[0] for row in itertools.chain(*groups)], [
+        [decode_fingerprints(row[2]) for row in rows] for rows in groups
+    ]
+
+
+def _load_evaluation_set(database: CorpusDatabase, objective: str) -> tuple[list[int], OverlapIndex]:
+    query = "SELECT digest, group_key, content FROM evaluation_contracts WHERE objective = ? ORDER BY group_key"
+    digests, texts = _load_texts(database.execute(query, [objective]))
+    return digests, OverlapIndex(texts)
+
+
+def _add_contracts(database: CorpusDatabase, objective: str) -> None:
+    """Adds the candidates that overlap nothing that was trained on."""
+    execute, (digests, index) = database.execute, _load_evaluation_set(database, objective)
+    execute("CREATE TEMP TABLE IF NOT EXISTS successors (id INTEGER PRIMARY KEY)")
+    execute("DELETE FROM successors")
+    for contract_id, fingerprints in database.iterate_fingerprints("is_held_out IS NULL") if digests else ():
+        if index.find_overlaps(fingerprints):
+            execute("INSERT INTO successors VALUES (?)", [contract_id])
+    group_keys = list(_limit_groups(database, objective, execute(SELECT_CANDIDATES, [objective]).fetchall()))
+    rows = f"digest, {{}} group_key, content FROM contracts JOIN fingerprints ON contract = id WHERE {IN_GROUP}"
+    _, texts = _load_texts(row for key in group_keys for row in execute(f"SELECT {rows.format('')}", [objective, key]))
+    former = (decode_fingerprints(row[0]) for row in execute("SELECT content FROM former_contracts") if row[0])
+    trained = itertools.chain((item for _, item in database.iterate_fingerprints(f"is_held_out = {TRAINING}")), former)
+    overlaps = set[int]()
+    if texts and (first := next(trained, None)) is not None:
+        (index := OverlapIndex(texts)).remove_common_text((item for _, item in database.iterate_fingerprints()), 0)
+        overlaps.update(owner for item in itertools.chain([first], trained) for owner in index.find_overlaps(item))
+    groups = [(objective, group_key) for position, group_key in enumerate(group_keys) if position not in overlaps]
+    database.executemany(f"INSERT INTO evaluation_contracts SELECT {rows.format('objective,')}", groups)
+    database.executemany(f"UPDATE contracts SET is_held_out = {EVALUATION} WHERE {IN_GROUP}", groups)
+
+
+def _drop_overlaps(database: CorpusDatabase, objective: str, key: bytes) -> None:
+    """Compares the new contracts, and again those with OVERLAP, because their text may have become common."""
+    execute, (digests, index) = database.execute, _load_evaluation_set(database, objective)
+    condition = f"objective = ? AND coalesce(is_held_out, {OVERLAP}) = {OVERLAP}"
+    # Without a ratio, even the whole text of a blank form can become common.
+    texts = index.remove_common_text((item for _, item in database.iterate_fingerprints(condition, objective)), 0)
+    rows = zip((fingerprints.tobytes() for text in texts for fingerprints in text), digests, strict=True)
+    database.executemany("UPDATE evaluation_contracts SET content = ? WHERE digest = ?", rows)
+    query = f"""SELECT id FROM contracts WHERE {condition}
+        AND group_key IN (SELECT group_key FROM evaluation_contracts WHERE objective = contracts.objective)"""
+    added_records = {contract_id for (contract_id,) in execute(query, [objective])}
+    contracts = database.iterate_fingerprints(condition, objective)
+    contract_ids = added_records.union(contract_id for contract_id, item in contracts if index.find_overlaps(item))
+    execute(f"UPDATE contracts SET is_held_out = {TRAINING} WHERE {condition}", [objective])
+    execute("DELETE FROM dropped_passages WHERE objective = ?", [objective])
+    for contract_id in contract_ids:
+        execute(f"UPDATE contracts SET is_held_out = {OVERLAP} WHERE id = ?", [contract_id])
+        passages = database.list_passage_records(contract_id)
+        for passage_key, record in passages:
+            if contract_id in added_records or not passages[1:] or index.has_hit(compute_fingerprints(record, key)):
+                execute("REPLACE INTO dropped_passages VALUES (?, ?)", [objective, passage_key])

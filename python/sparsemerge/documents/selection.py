@@ -1,0 +1,258 @@
+"""Decides which files and contracts may be trained on. An exclusion follows the text of all that it has covered."""
+
+import collections
+import dataclasses
+import functools
+import itertools
+import logging
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+from tqdm import tqdm
+
+from sparsemerge.documents import exclusion_store, identities
+from sparsemerge.documents.access_thread import call_in_access_thread
+from sparsemerge.documents.contracts import Contract, is_json_lines, read_file
+from sparsemerge.documents.exclusion_store import EXCLUSIONS_FILE_NAME, LIFTED_PREFIX, ExcludedText
+from sparsemerge.documents.exclusions import Exclusion
+from sparsemerge.documents.extraction import Problem
+from sparsemerge.documents.fingerprints import Fingerprints, compute_fingerprints, load_key
+from sparsemerge.documents.listing import Entry, Roots, Walker, list_roots, select_files
+from sparsemerge.documents.overlap import OverlapIndex
+from sparsemerge.documents.parallel_reading import read_files
+from sparsemerge.documents.quarantine import check_quarantine, load_approved_keys
+from sparsemerge.errors import SparsemergeError
+from sparsemerge.redaction import is_redaction_line, load_redactor
+
+logger = logging.getLogger(__name__)
+
+PROGRESS_INTERVAL_SECONDS, SAVE_INTERVAL_SECONDS = 10, 30
+
+Item = TypeVar("Item")
+
+
+@dataclasses.dataclass(frozen=True)
+class Candidate:
+    """A contract after redaction, with the fingerprints of its original text. It must also pass describe_overlap."""
+
+    contract: Contract
+    fingerprints: Fingerprints
+    exclusion_problem: Problem | None
+    quarantine_problem: Problem | None
+
+
+@dataclasses.dataclass(frozen=True)
+class UnreadFile:
+    """A file whose `version` lacks fingerprints: of all text for `covers`, or without those of matching records."""
+
+    path: Path
+    version: int
+    covers: frozenset[str]  # Patterns.
+    is_linked: bool
+
+
+class Selection:
+    """Applies the `lines` of exclusions.txt and the approvals in the member's `directory` to `roots`.
+
+    A review writes nothing, and gives paths below each root as it is spelled instead of below its real path.
+    """
+
+    def __init__(self, roots: Roots, lines: Sequence[str], directory: Path, is_review: bool = False) -> None:
+        self._roots, self._directory, self._is_review = list_roots(roots), directory, is_review
+        self.exclusions = exclusion_store.load_exclusions(directory, [*itertools.filterfalse(is_redaction_line, lines)])
+        self.key = load_key(directory, is_writable=not is_review)
+        self.redactor, self.approved_keys = load_redactor(lines), load_approved_keys(directory)
+        self._matched, self._errors = set[Exclusion](), dict[Exclusion, str]()
+        self._index: tuple[OverlapIndex, list[list[ExcludedText]]] | None = None
+
+    @functools.cached_property
+    def _walkers(self) -> list[Walker]:
+        return [Walker(root, self.exclusions, self._directory, not self._is_review) for root in self._roots]
+
+    @functools.cached_property
+    def _texts(self) -> dict[tuple[Exclusion, int], ExcludedText]:
+        texts = exclusion_store.load_texts(self._directory, self.exclusions, self.key)
+        return {(text.exclusion, int(text.fingerprints[0])): text for text in texts}
+
+    def iterate_unread_files(self, listed_directories: set[object] | None = None) -> Iterator[UnreadFile | None]:
+        """Adds the paths and identities that the exclusions cover to them. None for other entries lets a caller stop.
+
+        Walker.walk_entries describes `listed_directories`.
+        """
+        visited, followers = set[object](), [exclusion for exclusion in self.exclusions if not exclusion.is_skip]
+        for walker in self._walkers if self.exclusions else ():
+            for entry in walker.walk_entries(True, visited, listed_directories):
+                self._record_entry(walker, entry)
+                yield None
+                if entry.status and not (entry.is_directory or entry.problem):
+                    purpose = "text" if entry.covers else "records"
+                    exclusions = entry.covers or (followers if is_json_lines(entry.path) else ())
+                    for path in dict.fromkeys([entry.route, entry.real_path] if entry.covers else [entry.route]):
+                        version = exclusions and identities.compute_version(path, entry.status, purpose)
+                        if version and any(version not in exclusion.identities for exclusion in exclusions):
+                            covers = frozenset(exclusion.pattern for exclusion in entry.covers)
+                            yield UnreadFile(Path(path), version, covers, entry.route != entry.real_path)
+
+    def record_covered_files(self, files: Iterable[UnreadFile] | None = None) -> None:
+        """Stores the fingerprints of `files`, by default of all of iterate_unread_files. It resumes if interrupted."""
+        if files is None:
+            files = call_in_access_thread(lambda: list(filter(None, self.iterate_unread_files())))
+        files = list({(file.version, file.covers): file for file in files}.values())
+        known_texts, new_texts, unreadable_paths = self._texts, list[ExcludedText](), list[Path]()
+        self._save_exclusions(new_texts)
+        save_time, results = time.monotonic(), read_files((file.path for file in files), lambda contract: contract)
+        for file, (path, items) in zip(files, _report_progress(results, "excluded files", len(files)), strict=True):
+            covers, problem_kinds = {item for item in self.exclusions if item.pattern in file.covers}, set[str]()
+            for item in items:
+                if isinstance(item, Problem):
+                    problem_kinds.update([item.kind] if item.location == str(path) else [])
+                elif exclusions := covers or self._match_contract(item):
+                    fingerprints = compute_fingerprints(item.training_record, self.key)
+                    group_key = identities.compute_hash(item.group) if item.group else int(fingerprints[0])
+                    for exclusion in exclusions:
+                        if (text_key := (exclusion, int(fingerprints[0]))) not in known_texts:
+                            known_texts[text_key] = ExcludedText(exclusion, str(path), group_key, False, fingerprints)
+                            new_texts.append(known_texts[text_key])
+            unreadable_paths += [path] if covers and problem_kinds & {"unreadable", "unsupported", "scanned"} else []
+            for exclusion in () if "unreadable" in problem_kinds else covers or self.exclusions:
+                exclusion.identities.update([] if exclusion.is_skip else [file.version])
+            if time.monotonic() - save_time > SAVE_INTERVAL_SECONDS or file is files[-1]:
+                self._save_exclusions(new_texts)
+                save_time, new_texts = time.monotonic(), []
+        if unreadable_paths:
+            message = "%d excluded files, such as %r, cannot be read as text, so their copies are not recognized"
+            logger.warning(message, len(unreadable_paths), str(unreadable_paths[0]))
+
+    def check_patterns(self) -> None:
+        """Follows record_covered_files. Raises SparsemergeError if a pattern has never matched, or is ambiguous."""
+        unmatched = [item for item in self.exclusions if not item.roots and item not in self._errors]
+        path = self._directory / EXCLUSIONS_FILE_NAME
+        location = f": in the command line, and in {path} by putting `{LIFTED_PREFIX}` before the old line"
+        if errors := [*self._errors.values(), *([self._describe_unmatched(unmatched) + location] if unmatched else [])]:
+            raise SparsemergeError("; ".join(errors))
+
+    def check_new_patterns(self) -> None:
+        """Raises SparsemergeError unless each pattern matches a path or a record. It reads as little as it can."""
+
+        def list_record_files() -> list[Path]:
+            files = itertools.takewhile(
+                lambda _: len(self._matched) < len(self.exclusions), self.iterate_unread_files()
+            )
+            return [file.path for file in files if file and is_json_lines(file.path)]
+
+        for item in itertools.chain.from_iterable(map(read_file, call_in_access_thread(list_record_files))):
+            if len(self._matched) == len(self.exclusions):
+                return
+            if not isinstance(item, Problem):
+                self._match_contract(item)
+        if unmatched := set(self.exclusions) - self._matched:
+            raise SparsemergeError(self._describe_unmatched(unmatched))
+
+    def list_files(self) -> Iterator[Path | Problem]:
+        """Follows record_covered_files. Is listing.list_files with the exclusions."""
+        return _report_progress(select_files(self._walkers), "contracts", None)
+
+    def create_candidate(self, contract: Contract) -> Candidate:
+        """Can run in another process."""
+        problem = None
+        if exclusions := self._match_contract(contract):
+            problem = Problem(contract.identifier, "excluded", f'its "contract" matches {min(map(str, exclusions))}')
+        fingerprints = compute_fingerprints(contract.training_record, self.key)
+        redacted = self.redactor.redact_contract(contract)
+        return Candidate(redacted, fingerprints, problem, check_quarantine(contract, self.approved_keys))
+
+    def compare_new_texts(self, contracts: Iterable[Fingerprints]) -> None:
+        """Removes from each new excluded text what the distinct `contracts` have in common. Later ones cannot."""
+        if groups := _group_texts(text for text in self._texts.values() if not text.is_compared):
+            index = OverlapIndex([[text.fingerprints for text in group] for group in groups])
+            self._index = self._create_index(is_compared_only=True)
+            records = index.remove_common_text(itertools.filterfalse(self.describe_overlap, contracts))
+            pairs = zip(itertools.chain(*groups), itertools.chain(*records), strict=True)
+            texts = [dataclasses.replace(text, is_compared=True, fingerprints=record) for text, record in pairs]
+            self._texts.update({(text.exclusion, int(text.fingerprints[0])): text for text in texts})
+            self._index = None
+            self._save_exclusions(texts)
+
+    def compute_text_revision(self) -> str:
+        """Changes with the excluded texts, and is "" without any."""
+        pairs = sorted((exclusion.generation, digest) for exclusion, digest in self._texts)
+        return str(identities.compute_hash(pairs)) if pairs else ""
+
+    def describe_overlap(self, fingerprints: Fingerprints) -> str | None:
+        """Follows compare_new_texts. Returns the detail of a Problem if the contract overlaps excluded text."""
+        index, groups = self._index = self._index or self._create_index(is_compared_only=False)
+        if not (groups and (overlaps := index.find_overlaps(fingerprints))):
+            return None
+        text = groups[overlaps[0]][0]
+        return f"it has text of {text.location!r}, which {text.exclusion} covers"
+
+    def _create_index(self, is_compared_only: bool) -> tuple[OverlapIndex, list[list[ExcludedText]]]:
+        groups = _group_texts(text for text in self._texts.values() if text.is_compared or not is_compared_only)
+        return OverlapIndex([[text.fingerprints for text in group] for group in groups]), groups
+
+    def _match_contract(self, contract: Contract) -> set[Exclusion]:
+        exclusions = self._walkers[0].matcher.match_contract(contract.group) if contract.group else set()
+        self._record_matches(self._walkers[0], exclusions)
+        return exclusions
+
+    def _record_matches(self, walker: Walker, exclusions: set[Exclusion]) -> None:
+        self._matched |= exclusions
+        for exclusion in exclusions:
+            walker.matcher.record_match(exclusion)
+
+    def _record_entry(self, walker: Walker, entry: Entry) -> None:
+        self._record_matches(walker, entry.matches)
+        if entry.covers and entry.problem and entry.problem.kind == "unreadable" and entry.is_directory:
+            logger.warning("%s, so a copy of its excluded text is not recognized", entry.problem)
+        for exclusion in () if entry.covers or entry.problem else walker.matcher.match_character_classes(entry.route):
+            self._errors.setdefault(exclusion, _describe_character_class(exclusion, entry.path))
+        for exclusion in entry.covers if entry.status else ():
+            exclusion.identities.add(entry.identity)
+            if not entry.is_retained:  # Each snapshot has new paths.
+                exclusion.identities.add(identities.compute_path_identity(entry.real_path))
+            if (parent := entry.parent) and parent.status and not entry.is_directory:
+                # Without birth times, a moved directory is recognized by its inode together with one of its files.
+                pair = identities.compute_hash("entry", parent.status.st_ino, entry.identity)
+                if exclusion in parent.covers or pair in exclusion.identities:
+                    exclusion.identities.update([pair, parent.identity])
+        if matches := entry.matches & entry.covers:  # Unless the name suffices, they depend on the parents' paths.
+            for exclusion in matches - walker.matcher.match_path(f"{walker.real_root}/{entry.path.name}"):
+                directory = entry.parent
+                while directory and directory.parent:
+                    exclusion.directories.setdefault(directory.identity, directory.route)
+                    directory = directory.parent
+
+    def _save_exclusions(self, texts: Sequence[ExcludedText]) -> None:
+        if self.exclusions and not self._is_review:
+            exclusion_store.save_exclusions(self._directory, self.exclusions, texts, self.key)
+
+    def _describe_unmatched(self, exclusions: Iterable[Exclusion]) -> str:
+        patterns, roots = ", ".join(sorted(map(str, exclusions))), ", ".join(map(str, self._roots))
+        return f"{patterns} matches nothing below {roots}; mount the share, or correct or remove the pattern"
+
+
+def _group_texts(texts: Iterable[ExcludedText]) -> list[list[ExcludedText]]:
+    groups = collections.defaultdict(list)
+    for text in texts:
+        groups[text.exclusion, text.group_key].append(text)
+    return list(groups.values())
+
+
+def _describe_character_class(exclusion: Exclusion, path: Path) -> str:
+    return (
+        f"{exclusion} excluded {path} before release 0.5.0, in which brackets became ordinary characters; add patterns "
+        f"without brackets for all that it must exclude, and change its line to `{LIFTED_PREFIX} {exclusion.pattern}`"
+    )
+
+
+def _report_progress(items: Iterable[Item], description: str, count: int | None) -> Iterator[Item]:
+    """Shows a progress bar on a terminal, and periodic log lines elsewhere."""
+    with tqdm(items, f"reading {description}", count, unit=" files", disable=None, leave=False, delay=1) as bar:
+        log_time = time.monotonic()
+        for index, item in enumerate(bar):
+            if bar.disable and time.monotonic() - log_time > PROGRESS_INTERVAL_SECONDS:
+                log_time = time.monotonic()
+                logger.info("reading %s: %d files so far", description, index)
+            yield item

@@ -1,0 +1,233 @@
+"""The evaluation set is chosen once, and nothing that overlaps it is trained on."""
+
+import contextlib
+import json
+import shutil
+import sqlite3
+from pathlib import Path
+from unittest import mock
+
+import pytest
+from test_corpus import generate_text, list_private_texts
+
+from sparsemerge.documents import evaluation_set
+from sparsemerge.documents.corpus import Corpus
+from sparsemerge.documents.corpus_database import VERSION_6_SCHEMA
+from sparsemerge.documents.similarity import compute_sketch
+from sparsemerge.privacy.withdrawal import record_contracts
+
+DATABASE_PATH = Path("member/corpus.sqlite")
+TEXTS = [f"{index} {generate_text(index)}" for index in range(120)]
+FORM_TEXTS = [f"{index} {generate_text(index, 62)} {generate_text(2000 + index // 30, 150)}" for index in range(600)]
+
+
+@pytest.fixture(autouse=True)
+def enter_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for name in ("data", "member"):
+        Path(name).mkdir()
+
+
+def replace_contracts(texts, suffix="", layout="records"):
+    """Replaces all files by `texts`, each followed by `suffix`."""
+    shutil.rmtree("data")
+    Path("data").mkdir()
+    if layout.endswith("files"):
+        for index, text in enumerate(texts):
+            Path(f"data/{index}{suffix if layout == 'renamed files' else ''}.txt").write_text(text + suffix)
+        return
+    records = [{"text": text + suffix} for text in texts]
+    if layout == "renamed records":
+        records = [record | {"contract": f"{index}{suffix}"} for index, record in enumerate(records)]
+    Path("data/export.jsonl").write_text("\n".join(map(json.dumps, records)))
+
+
+def scan_passages(*patterns):
+    """Returns the training passages and those of the evaluation set."""
+    with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
+        corpus.scan_files(Path("data"), patterns)
+        return [[corpus.get_record(key)["text"] for key in corpus.list_passages(side)] for side in (False, True)]
+
+
+def scan_sides(*patterns):
+    """Returns the numbers of the training contracts and of the evaluation set."""
+    return [{int(text.split()[0]) for text in texts} for texts in scan_passages(*patterns)]
+
+
+def revise_text(text, start, step):
+    words = text.split()
+    words[start::step] = [f"{words[0]}r{index}" for index in range(len(words[start::step]))]
+    return " ".join(words)
+
+
+def test_new_contracts_and_drafts_do_not_change_the_set():
+    replace_contracts(TEXTS)
+    _, expected = scan_passages()
+    additions = [f"{index} {generate_text(index)}" for index in range(120, 500)]
+    replace_contracts(TEXTS + additions + [revise_text(text, 5, 10) for text in TEXTS])
+    training, evaluation = scan_passages()
+    assert evaluation == expected and len(expected) > 2
+    assert len(training) == 500 + 120 - 2 * len(expected)
+
+
+def test_set_is_bounded(monkeypatch):
+    monkeypatch.setattr(evaluation_set, "PASSAGE_COUNT", 3)
+    replace_contracts(FORM_TEXTS[::30] + TEXTS)
+    assert len(scan_passages()[1]) == 3
+
+
+def test_bundle_loses_only_the_passages_that_overlap_the_set():
+    replace_contracts(TEXTS)
+    training, evaluation = scan_passages()
+    first, last = generate_text(1000, 700)[:3999] + " ", generate_text(1001, 1000)
+    replace_contracts([*TEXTS, bundle := f"{first}{evaluation[0]} {last}"])
+    assert set(scan_passages()[0]) == {*training, first, bundle[8000:]}
+
+
+@pytest.mark.parametrize("layout", ["renamed files", "edited files", "records", "renamed records"])
+def test_drafts_that_replace_all_contracts_keep_their_sides(layout):
+    replace_contracts(TEXTS, "", layout)
+    expected = scan_sides()
+    for suffix in (" revised", " signed"):
+        replace_contracts(TEXTS, suffix, layout)
+        assert all(expected) and scan_sides() == expected
+
+
+@pytest.mark.parametrize("suffix", ["", " signed"])
+@pytest.mark.parametrize("texts", [TEXTS, FORM_TEXTS], ids=["unrelated", "forms"])
+def test_contracts_and_drafts_keep_their_sides_after_an_absence(texts, suffix):
+    replace_contracts(texts)
+    expected = scan_sides()
+    replace_contracts([texts[min(expected[0])]])
+    assert not scan_sides()[1]
+    replace_contracts(texts, suffix)
+    assert expected[1] and scan_sides() == expected
+
+
+def test_draft_that_overwrites_a_contract_with_common_clauses_is_not_trained_on():
+    texts = [f"{index} {generate_text(index, 150)} {generate_text(1000, 50)}" for index in range(120)]
+    replace_contracts(texts, layout="files")
+    training, evaluation = scan_sides()
+    Path(f"data/{min(training)}.txt").write_text(texts[min(evaluation)] + " signed")
+    assert len(training) > 100 and scan_sides() == [training - {min(training)}, evaluation]
+
+
+@pytest.mark.parametrize("is_first_scan", [False, True])
+def test_drafts_from_shared_forms_are_on_the_side_of_their_contracts(is_first_scan):
+    replace_contracts(FORM_TEXTS)
+    expected = None if is_first_scan else scan_sides()
+    replace_contracts(FORM_TEXTS + [revise_text(text, 70, 20) for text in FORM_TEXTS])
+    training, evaluation = scan_sides()
+    assert evaluation and not training & evaluation and len(training | evaluation) == 600
+    assert expected in (None, [training, evaluation])
+
+
+def test_blank_form_in_the_set_does_not_keep_its_contracts_out_of_training():
+    replace_contracts(texts := list(TEXTS))
+    _, evaluation = scan_sides()
+    for start in range(120, 180, 10):
+        texts += [f"{index} {TEXTS[min(evaluation)]} {generate_text(index, 170)}" for index in range(start, start + 10)]
+        replace_contracts(texts)
+        sides = scan_sides()
+    assert sides == [set(range(180)) - evaluation, evaluation]
+
+
+def test_new_record_of_a_contract_in_the_set_is_not_trained_on():
+    replace_contracts(TEXTS, layout="renamed records")
+    expected = scan_sides()
+    records = [{"contract": str(index), "text": f"{index} {generate_text(index + 1000)}"} for index in range(120)]
+    Path("data/terms.jsonl").write_text("\n".join(map(json.dumps, records)))
+    assert scan_sides() == expected
+
+
+def test_small_corpus_gets_a_set_from_later_contracts_but_not_from_drafts_of_trained_ones():
+    replace_contracts(TEXTS)
+    trained = [TEXTS[index] for index in scan_sides()[0]]
+    DATABASE_PATH.unlink()
+    replace_contracts(trained)
+    assert not scan_sides()[1]
+    replace_contracts(trained[:50] + [f"{text} signed" for text in trained])
+    assert not scan_sides()[1]
+    replace_contracts(trained + [f"{index} {generate_text(index)}" for index in range(120, 240)])
+    assert min(scan_sides()[1]) >= 120
+
+
+@pytest.mark.parametrize("is_excluded", [False, True])
+def test_withdrawn_text_leaves_the_set(is_excluded):
+    replace_contracts(TEXTS, layout="files")
+    training, evaluation = scan_sides()
+    path = Path(f"data/{min(evaluation)}.txt")
+    shutil.copy(path, "data/secret.txt") if is_excluded else path.unlink()
+    assert scan_sides(*["secret.txt"] * is_excluded) == [training, evaluation - {min(evaluation)}]
+    assert TEXTS[min(evaluation)][:100].encode() not in DATABASE_PATH.read_bytes()
+
+
+@pytest.mark.parametrize(
+    "function",
+    ["corpus_scan.CorpusScan._withhold_contracts", "corpus_scan.assign_units", "evaluation_set._drop_overlaps"],
+)
+def test_sides_survive_an_interrupted_scan(function):
+    replace_contracts(TEXTS)
+    expected = scan_sides()
+    replace_contracts(TEXTS, " revised")
+    with (
+        mock.patch(f"sparsemerge.documents.{function}", side_effect=KeyboardInterrupt),
+        pytest.raises(KeyboardInterrupt),
+    ):
+        scan_sides()
+    replace_contracts(TEXTS, " signed")
+    assert scan_sides() == expected
+
+
+def test_replaced_contract_leaves_no_text_or_sketch_and_affects_no_privacy_unit():
+    def scan_private_texts():
+        with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
+            corpus.scan_files(Path("data"))
+            return list_private_texts(corpus)
+
+    old_texts = [f"{text} privileged {generate_text(1000, 30)}" for text in TEXTS]
+    replace_contracts(old_texts, layout="files")
+    scan_sides()
+    replace_contracts(TEXTS[:60], " signed", "renamed files")
+    private_texts, content = scan_private_texts(), DATABASE_PATH.read_bytes()
+    assert b"privileged" not in content and not any(compute_sketch(text) in content for text in old_texts)
+    DATABASE_PATH.unlink()
+    assert scan_private_texts() == private_texts
+
+
+def convert_to_format_8(statements):
+    """Keeps the tables that release 0.5.0 had, and then executes `statements`."""
+    DATABASE_PATH.rename("new.sqlite")
+    with contextlib.closing(sqlite3.connect(DATABASE_PATH)) as database:
+        database.executescript(f"""{VERSION_6_SCHEMA} ATTACH 'new.sqlite' AS new; PRAGMA user_version = 8;
+            PRAGMA secure_delete = ON;
+            INSERT INTO files SELECT id, path, signature, contract_count, scan FROM new.files;
+            INSERT INTO contracts SELECT * FROM new.contracts; INSERT INTO copies SELECT * FROM new.copies;
+            INSERT INTO samples SELECT * FROM new.samples; INSERT INTO sketches SELECT * FROM new.sketches;
+            ALTER TABLE contracts ADD is_edited DEFAULT 0; ALTER TABLE absent_files ADD is_held_out;
+            CREATE TABLE removed_sketches (objective, is_held_out, sketch); {statements}""")
+
+
+@pytest.mark.parametrize("has_other_text", [False, True])
+def test_corpus_of_release_0_5_0_is_read_again_and_keeps_its_sides(has_other_text):
+    def record_digests():
+        with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
+            return record_contracts(DATABASE_PATH.parent, corpus.list_digests())
+
+    replace_contracts(TEXTS)
+    scan_sides()
+    statements = "UPDATE contracts SET is_held_out = id <= 5;"
+    if has_other_text:
+        statements += "UPDATE samples SET text = text || ' hidden'; UPDATE contracts SET digest = id, group_key = id"
+    convert_to_format_8(statements)
+    record_digests()
+    assert scan_sides() == [set(range(5, 120)), set(range(5))]
+    assert record_digests() == has_other_text and b" hidden" not in DATABASE_PATH.read_bytes()
+
+
+def test_set_survives_the_loss_of_the_key():
+    replace_contracts(TEXTS)
+    expected = scan_sides()
+    Path("member/fingerprints.v1.key").unlink()
+    replace_contracts(TEXTS + [f"{text} signed" for text in TEXTS])
+    assert scan_sides() == expected

@@ -1,0 +1,310 @@
+"""An exclusion follows the text of what it has covered."""
+
+import contextlib
+import hashlib
+import json
+import os
+import random
+import shutil
+import sqlite3
+import sys
+from pathlib import Path
+
+import pytest
+from scan_arguments import create_arguments
+from test_corpus import generate_text
+from test_exclusions import EXCLUSIONS_PATH, PUBLIC, enter_directory, save_by_rename, scan_texts, write_files
+
+from sparsemerge.commands.scan import run_scan
+from sparsemerge.documents import contracts, identities
+from sparsemerge.errors import SparsemergeError
+
+__all__ = ["enter_directory"]
+
+PROBLEMS_PATH = Path("member/data-problems.log")
+FORM = generate_text("form", 200)
+
+
+def generate_secret(seed, word_count=400):
+    return generate_text(f"secret {seed}", word_count).replace("w", "secret")
+
+
+SECRET = generate_secret(0)
+
+
+def write_text(path, text):
+    """Writes `text` in the format that the suffix gives."""
+    (path := Path(path)).parent.mkdir(parents=True, exist_ok=True)
+    chat = [
+        {"role": "system", "content": text},
+        {"role": "user", "content": "?"},
+        {"role": "assistant", "content": "!"},
+    ]
+    contents = {
+        ".html": f"<p>{text.upper()}",
+        ".jsonl": json.dumps({"text": text}),
+        ".ndjson": json.dumps({"messages": chat}),
+    }
+    save_by_rename(path, contents.get(path.suffix, text))
+
+
+def write_records(path, records):
+    Path(path).write_text("\n".join(map(json.dumps, records)))
+
+
+def edit_words(text, fraction, generator):
+    return " ".join(
+        f"e{generator.randrange(10**6)}" if generator.random() < fraction else word for word in text.split()
+    )
+
+
+DERIVATIONS = {
+    "copy": lambda text, generator: f"Copy {generator.randrange(1000)} {text}",
+    "draft": lambda text, generator: edit_words(text, 0.1, generator),
+    "excerpt": lambda text, generator: " ".join(text.split()[generator.randrange(200) :][:80]),
+    "bundle": lambda text, generator: f"{generate_text(generator.random(), 1500)} {text} {FORM}",
+}
+
+
+def print_texts(capfd, **flags):
+    run_scan(create_arguments(print_text=True, **flags))
+    return {json.loads(line).get("text") for line in capfd.readouterr().out.splitlines()}
+
+
+@pytest.mark.parametrize("is_known", [False, True], ids=["first scan", "later scan"])
+@pytest.mark.parametrize("kind", DERIVATIONS)
+def test_many_derived_texts_in_any_format_are_left_out_and_reported(kind, is_known, capfd):
+    write_text("data/Litigation/a.txt", SECRET)
+    if is_known:
+        scan_texts("Litigation")
+        Path("data/Litigation/a.txt").unlink()
+    generator, suffixes = random.Random(0), [".txt", ".md", ".html", ".jsonl", ".ndjson"]
+    for index in range(40):
+        write_text(f"data/Other/{index}{suffixes[index % 5]}", DERIVATIONS[kind](SECRET, generator))
+    assert print_texts(capfd, exclude=["Litigation"]) == scan_texts("Litigation") == PUBLIC
+    assert PROBLEMS_PATH.read_text().count("Litigation/a.txt', which --exclude 'Litigation' covers") == 40
+
+
+def test_quotation_in_a_long_contract_is_left_out():
+    write_text("data/Litigation/a.txt", secret := generate_secret(0, 5000))
+    write_text("data/b.txt", f"{generate_text(0, 3000)} {' '.join(secret.split()[999:1300])} {generate_text(1, 3000)}")
+    assert scan_texts("Litigation") == PUBLIC
+
+
+@pytest.mark.parametrize(("contract_count", "own_word_count"), [(40, 30), (20, 2000)], ids=["form", "clause"])
+def test_common_text_excludes_only_the_copies_and_drafts(contract_count, own_word_count, capfd):
+    texts = [f"{FORM} {generate_text(index, own_word_count)}" for index in range(contract_count)]
+    secret = f"{FORM} {generate_secret(0, 30 if own_word_count == 30 else 3000)}"
+    write_text("data/Litigation/a.txt", secret)
+    write_records("data/a.jsonl", [{"text": text} for text in [*texts, *(f"{index} {secret}" for index in range(40))]])
+    assert print_texts(capfd, exclude=["Litigation"]) == PUBLIC | set(texts)
+    scan_texts("Litigation")
+    assert PROBLEMS_PATH.read_text().count("has text of") == 40
+
+
+def test_later_contracts_do_not_make_excluded_text_common():
+    write_text("data/Litigation/a.txt", SECRET)
+    scan_texts("Litigation")
+    write_records("data/a.jsonl", [{"text": f"{SECRET[:2000]} {generate_text(index, 50)}"} for index in range(600)])
+    assert scan_texts() == PUBLIC
+
+
+def test_new_pattern_withdraws_copies_and_a_lift_restores_them():
+    write_text("data/Litigation/a.txt", SECRET[:1000])
+    write_text("data/b.txt", "Copy " + SECRET[:1000])
+    assert len(expected := scan_texts()) == 3
+    assert scan_texts("Litigation") == PUBLIC
+    assert not any(b"secret" in path.read_bytes() for path in Path("member").iterdir())
+    EXCLUSIONS_PATH.write_text("lifted: Litigation\n")
+    assert scan_texts() == expected
+
+
+def test_withdrawn_records_leave_no_text_in_the_member_directory():
+    generator = random.Random(0)
+    texts = {index: f"<{index}>" * generator.choice([5, 20, 100, 900]) for index in range(1000, 3000)}
+    for _ in range(4):
+        withdrawn = [index for index in list(texts) if generator.random() < 0.4 and texts.pop(index)]
+        write_records("data/a.jsonl", [{"text": text} for text in texts.values()])
+        scan_texts()
+        content = b"".join(path.read_bytes() for path in Path("member").iterdir())
+        assert not [index for index in withdrawn if f"<{index}>".encode() in content]
+
+
+def test_quarantined_file_is_fingerprinted():
+    write_text("data/Litigation/a.html", f"{SECRET}<script>hide()</script>")
+    assert next(item for item in contracts.read_file(Path("data/Litigation/a.html"))).doubts
+    write_text("data/b.txt", SECRET)
+    assert scan_texts("Litigation") == PUBLIC
+
+
+@pytest.mark.parametrize("has_birth_times", [False, True])
+def test_unreadable_file_stays_excluded_after_a_move(has_birth_times, monkeypatch, caplog):
+    if not has_birth_times:
+        monkeypatch.setattr(identities, "_get_birth_time", lambda path: 0)
+    write_text("data/Litigation/a.bin", SECRET)
+    scan_texts("Litigation")
+    assert "1 excluded files, such as" in caplog.text
+    Path("data/Litigation/a.bin").rename("data/b.txt")
+    write_text("data/copy.txt", SECRET)
+    assert scan_texts() == PUBLIC
+
+
+def test_skip_applies_to_paths_alone_and_to_later_starts():
+    shutil.copytree("data/Sales", "data/Backup")
+    write_files("data/Backup/old.txt")
+    with pytest.raises(SparsemergeError, match="unlike --skip"):
+        scan_texts("Backup")
+    EXCLUSIONS_PATH.write_text("lifted: Backup\n")
+    assert scan_texts(skip=["Backup"]) == scan_texts() == PUBLIC
+    assert "Backup' is skipped: it matches --skip 'Backup'" in PROBLEMS_PATH.read_text()
+    shutil.copy("data/Backup/old.txt", "data/restored.txt")
+    assert scan_texts() == PUBLIC | {"data/Backup/old.txt"}
+    EXCLUSIONS_PATH.write_text("lifted: Backup\n")
+    with pytest.raises(SparsemergeError, match="lacks 'skip: Backup'"):
+        scan_texts()
+    with pytest.raises(SparsemergeError, match="--skip 'Bakup' matches nothing"):
+        scan_texts(skip=["Backup", "Bakup"])
+
+
+def test_skipped_backup_in_an_excluded_directory_withholds_nothing():
+    shutil.copytree("data/Sales", "data/Litigation/Backup")
+    assert scan_texts("Litigation", skip=["Backup"]) == PUBLIC
+
+
+@pytest.mark.parametrize("is_read_first", [False, True])
+@pytest.mark.parametrize("pattern", ["acme*", "Litigation", "Litigation/Acme Inc"])
+def test_pattern_covers_the_contract_value_of_a_record(pattern, is_read_first, capfd):
+    records = [{"contract": "Litigation/Acme Inc", "text": text} for text in (SECRET, "secret price")]
+    write_records("data/a.jsonl", [*records, {"contract": "Bolt", "text": "ordinary"}])
+    write_text("data/copy.txt", SECRET)
+    if is_read_first:
+        scan_texts()
+    expected = PUBLIC | {"ordinary"}
+    assert print_texts(capfd, exclude=[pattern]) == scan_texts(pattern) == expected
+    write_records("data/b.jsonl", [records[0] | {"text": "a new secret"}, {"text": "secret price"}])
+    assert scan_texts() == expected
+
+
+def test_repeated_data_flag_reads_each_directory_once(capfd):
+    write_files("second/a.txt", "second/Litigation/a.txt", "single.txt")
+    shutil.copy("second/Litigation/a.txt", "data/copy.txt")
+    roots = ["single.txt", "data", "second", "data/Sales", "single.txt", "second/a.txt"]
+    assert scan_texts("Litigation", data=roots) == PUBLIC | {"second/a.txt", "single.txt"}
+    run_scan(create_arguments(print_text=True, data=list(map(Path, roots))))
+    assert len(capfd.readouterr().out.splitlines()) == 3
+
+
+def test_lost_key_stops_the_scan():
+    write_text("data/Litigation/a.txt", SECRET)
+    scan_texts("Litigation")
+    content = (path := Path("member/fingerprints.v1.key")).read_bytes()
+    path.unlink()
+    for _ in range(2):
+        with pytest.raises(SparsemergeError, match="key was lost or damaged"):
+            scan_texts()
+    path.write_bytes(content)
+    Path("data/Litigation/a.txt").unlink()
+    write_text("data/b.txt", SECRET)
+    assert scan_texts() == PUBLIC
+
+
+def compute_legacy_hash(*values):
+    return int.from_bytes(hashlib.blake2b(ascii(values).encode(), digest_size=8).digest(), signed=True)
+
+
+@pytest.mark.parametrize("format_version", [1, 2])
+@pytest.mark.parametrize("route", ["path", "relative path", "copy", "name and size", "size and time", "name"])
+def test_file_that_release_0_5_0_withheld_stays_excluded_without_its_original(route, format_version, capfd):
+    write_text(path := Path("data/Other/a.txt").resolve(), SECRET)
+    root, status = str(Path("data").resolve()), path.stat()
+    column, values = {
+        "path": ("identities", ("path", str(path))),
+        "relative path": ("identities", ("path", "Other/a.txt")),
+        "copy": ("identities", ("copy", compute_legacy_hash("path", str(path)))),
+        "name and size": ("traits", ("a.txt", status.st_size)),
+        "size and time": ("traits", (status.st_size, status.st_mtime_ns // 1000)),
+        "name": ("name_traits", ("name", root, "a.txt")),
+    }[route]
+    EXCLUSIONS_PATH.write_text("Litigation\n")
+    with contextlib.closing(sqlite3.connect(database_path := Path("member/covered-files.sqlite"))) as database:
+        database.executescript(f"""PRAGMA user_version = {format_version}; CREATE TABLE exclusions (
+            pattern BLOB PRIMARY KEY, lift_count DEFAULT 0, is_lifted DEFAULT 0, may_have_character_class DEFAULT 0,
+            roots, forms DEFAULT '[]', identities DEFAULT x'', traits DEFAULT x'', name_traits DEFAULT x'')""")
+        row = [b"Litigation", json.dumps([root]), compute_legacy_hash(*values).to_bytes(8, "little", signed=True)]
+        with database:
+            database.execute(f"INSERT INTO exclusions (pattern, roots, {column}) VALUES (?, ?, ?)", row)
+    content = database_path.read_bytes()
+    assert print_texts(capfd) == PUBLIC and database_path.read_bytes() == content
+    assert scan_texts() == PUBLIC
+    path.unlink()
+    write_text("data/b.md", SECRET[100:])
+    assert scan_texts() == PUBLIC
+
+
+def crash_scan(call_count):
+    """Scans in a child process that exits without any cleanup at its `call_count`th call of SQLite or of fsync."""
+
+    def count_call(frame, event, function):
+        nonlocal call_count
+        if event == "c_return" and function.__name__ in ("execute", "commit", "__exit__", "fsync", "replace"):
+            call_count -= 1
+            call_count or os._exit(0)
+
+    if process_id := os.fork():
+        os.waitpid(process_id, 0)
+        return
+    try:
+        sys.setprofile(count_call)
+        scan_texts()
+    finally:
+        os._exit(0)
+
+
+def change_share(generator, step, secrets, public_texts):
+    """Applies one random change. `secrets` are the texts that a scan has seen excluded. Returns a description."""
+    paths = sorted(path for path in Path("data").rglob("*.*") if b"secret" in path.read_bytes().lower())
+    source = generator.choice(paths) if paths else None
+    directory = Path("data", generator.choice(["Other", "Drafts", "Drafts", "Litigation"]))
+    directory.mkdir(exist_ok=True)
+    kind = generator.choice(["copy", "move", "move by copying", "delete", "save", "overwrite", *DERIVATIONS])
+    derived = generator.choice(list(DERIVATIONS.values()))(generator.choice(secrets), generator)
+    if kind in DERIVATIONS or not source:
+        write_text(f"data/Drafts {step}{generator.choice(['.txt', '.md', '.html', '.jsonl'])}", derived)
+    elif kind == "overwrite":
+        public_texts.pop(path := generator.choice(sorted(public_texts)))
+        path.write_text(derived)
+    elif kind == "save":
+        write_text(source, DERIVATIONS["draft"](generator.choice(secrets), generator))
+    elif kind == "delete":
+        source.unlink()
+    elif b" w" not in source.read_bytes().lower() or directory.name != "Litigation":  # A bundle has public text.
+        target = directory / f"{step}{source.suffix}"
+        source.rename(target) if kind == "move" else shutil.copy(source, target)
+        source.unlink(missing_ok=True) if kind != "copy" else None
+    return f"{kind} of {source} to {directory}"
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_no_sequence_of_moves_copies_edits_and_crashes_trains_on_excluded_text(seed, monkeypatch):
+    monkeypatch.setattr("sparsemerge.documents.parallel_reading.count_cores", lambda: 1)
+    if seed % 2:
+        monkeypatch.setattr(identities, "_get_birth_time", lambda path: 0)
+    generator, secrets, history = random.Random(seed), [], []
+    public_texts = {Path(f"data/Sales/{index}.txt"): f"{generate_text(index, 60)} {FORM}" for index in range(50)}
+    for path, text in public_texts.items():
+        write_text(path, text)
+    for step in range(12):
+        if step % 4 == 0:
+            secrets.append(generate_secret(step))
+            write_text(f"data/Litigation/secret {step}.txt", f"{secrets[-1]} {FORM}")
+            scan_texts("Litigation")
+        for index in range(generator.randint(1, 4)):
+            history.append(change_share(generator, f"{step}-{index}", secrets, public_texts))
+        if generator.random() < 0.5:
+            history.append(f"crash after {(call_count := generator.randrange(1, 350))} calls")
+            crash_scan(call_count)
+        elif generator.random() < 0.2:
+            history.append("loss of the corpus")
+            Path("member/corpus.sqlite").unlink()
+        assert scan_texts() == PUBLIC | set(public_texts.values()), history
+        assert b"secret1" not in Path("member/corpus.sqlite").read_bytes().lower(), history
