@@ -66,7 +66,11 @@ func parseSubject(encodedSpecification []byte) (runSubject, error) {
 }
 
 // violation is a property of a run, and the line of [policy] that would accept it.
-type violation struct{ cause, line string }
+type violation struct {
+	cause, line string
+	// requirement is what the operator learns. It names none of the allowed values of a list.
+	requirement string
+}
 
 // policyCheck compares a run with a member's limits.
 type policyCheck struct {
@@ -79,12 +83,12 @@ type policyCheck struct {
 
 // listViolations returns one violation per key, whose line accepts all of disclosures.
 func (c policyCheck) listViolations(subject runSubject, disclosures []protocol.Disclosure) (violations []violation) {
-	addViolation := func(isExplicit bool, cause, limit, line string) {
+	addViolation := func(isExplicit bool, cause, limit, line, requirement string) {
 		source := "the first run that this member joined had"
 		if isExplicit {
 			source = "the policy has"
 		}
-		violations = append(violations, violation{fmt.Sprintf("%s, but %s %s", cause, source, limit), line})
+		violations = append(violations, violation{fmt.Sprintf("%s, but %s %s", cause, source, limit), line, requirement})
 	}
 	checkList := func(key, name, value string, allowed []string, getFirst func() string) {
 		isExplicit := allowed != nil
@@ -93,7 +97,7 @@ func (c policyCheck) listViolations(subject runSubject, disclosures []protocol.D
 		}
 		if allowed != nil && !slices.Contains(allowed, value) {
 			addViolation(isExplicit, fmt.Sprintf("its %s is %s", name, quoteText(value)), strings.Trim(formatList(allowed), "[]"),
-				key+" = "+formatList(append(slices.Clone(allowed), value)))
+				key+" = "+formatList(append(slices.Clone(allowed), value)), "another "+name)
 		}
 	}
 	checkList("base_models", "base model", subject.BaseModel, c.BaseModels, func() string { return c.firstRun.BaseModel })
@@ -111,10 +115,10 @@ func (c policyCheck) listViolations(subject runSubject, disclosures []protocol.D
 	}
 	if requiredMinimum > 0 {
 		addViolation(c.MinimumUpdates != nil, fmt.Sprintf("its minimum_updates is %d", lowestMinimum), strconv.Itoa(requiredMinimum),
-			fmt.Sprintf("minimum_updates = %d", lowestMinimum))
+			fmt.Sprintf("minimum_updates = %d", lowestMinimum), fmt.Sprintf("minimum_updates %d", requiredMinimum))
 	}
 	if hasUnequalWeights && !getLimit(c.AllowUnequalWeights, c.firstRun == nil || c.firstRun.HasUnequalWeights) {
-		addViolation(c.AllowUnequalWeights != nil, "its weights are unequal", "equal weights", "allow_unequal_weights = true")
+		addViolation(c.AllowUnequalWeights != nil, "its weights are unequal", "equal weights", "allow_unequal_weights = true", "equal weights")
 	}
 	first := protocol.Privacy{Epsilon: math.Inf(1), Delta: math.Inf(1)}
 	if c.firstRun != nil && c.firstRun.Privacy.IsRequired() {
@@ -122,12 +126,12 @@ func (c policyCheck) listViolations(subject runSubject, disclosures []protocol.D
 	}
 	epsilon, delta := getLimit(c.MaximumEpsilon, first.Epsilon), getLimit(c.MaximumDelta, first.Delta)
 	if limit := fmt.Sprintf("epsilon %g", epsilon); weakest.Epsilon > epsilon && math.IsInf(weakest.Epsilon, 1) {
-		addViolation(c.MaximumEpsilon != nil, "it requires no privacy", limit, "maximum_epsilon = inf")
+		addViolation(c.MaximumEpsilon != nil, "it requires no privacy", limit, "maximum_epsilon = inf", limit)
 	} else if weakest.Epsilon > epsilon {
-		addViolation(c.MaximumEpsilon != nil, fmt.Sprintf("its epsilon is %g", weakest.Epsilon), limit, fmt.Sprintf("maximum_epsilon = %g", weakest.Epsilon))
+		addViolation(c.MaximumEpsilon != nil, fmt.Sprintf("its epsilon is %g", weakest.Epsilon), limit, fmt.Sprintf("maximum_epsilon = %g", weakest.Epsilon), limit)
 	}
-	if weakest.Delta > delta && !math.IsInf(epsilon, 1) {
-		addViolation(c.MaximumDelta != nil, fmt.Sprintf("its delta is %g", weakest.Delta), fmt.Sprintf("delta %g", delta), fmt.Sprintf("maximum_delta = %g", weakest.Delta))
+	if limit := fmt.Sprintf("delta %g", delta); weakest.Delta > delta && !math.IsInf(epsilon, 1) {
+		addViolation(c.MaximumDelta != nil, fmt.Sprintf("its delta is %g", weakest.Delta), limit, fmt.Sprintf("maximum_delta = %g", weakest.Delta), limit)
 	}
 	return violations
 }

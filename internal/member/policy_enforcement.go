@@ -27,6 +27,8 @@ type PolicyRefusal struct {
 	Fix   string `json:"fix"`
 	// Lines of [policy] would accept the run.
 	Lines []string `json:"lines"`
+	// Reason is what the operator sees.
+	Reason string `json:"reason"`
 }
 
 func (r *PolicyRefusal) convertToError() error {
@@ -52,16 +54,17 @@ func evaluatePolicy(directory string, check policyCheck, current *state, subject
 	if privacy := readPrivacyStatus(directory, current); privacy.isAlwaysRequired() {
 		check.ownBudget = protocol.Privacy{Epsilon: privacy.Epsilon, Delta: privacy.Delta}
 	}
-	var causes, lines []string
+	var causes, lines, requirements []string
 	for _, item := range check.listViolations(subject, disclosures) {
-		causes, lines = append(causes, item.cause), append(lines, item.line)
+		causes, lines, requirements = append(causes, item.cause), append(lines, item.line), append(requirements, item.requirement)
 	}
 	if lines == nil {
 		return nil
 	}
 	return &PolicyRefusal{
 		Cause: "this member declines the run: " + strings.Join(causes, "; "), Lines: lines,
-		Fix: fmt.Sprintf("to accept it, set `%s` under [policy] in %s", strings.Join(lines, "` and `"), filepath.Join(directory, ConfigFileName)),
+		Reason: "its policy requires " + strings.Join(requirements, " and "),
+		Fix:    fmt.Sprintf("to accept it, set `%s` under [policy] in %s", strings.Join(lines, "` and `"), filepath.Join(directory, ConfigFileName)),
 	}
 }
 
@@ -185,7 +188,7 @@ func (a *agent) publishDecision(ctx context.Context) error {
 		return errors.Join(err, a.cluster.RejoinRun(ctx, run.ID))
 	}
 	a.logger.Warn(refusal.Cause, "fix", refusal.Fix)
-	return errors.Join(err, a.cluster.WithdrawFromRun(ctx, run.ID, protocol.Withdrawal{Reason: refusal.Cause, IsTemporary: true}))
+	return errors.Join(err, a.cluster.WithdrawFromRun(ctx, run.ID, protocol.Withdrawal{Reason: refusal.Reason, IsTemporary: true}))
 }
 
 // checkRunPolicy is the finding of `member check` for the run of view, which the agent may not have entered yet.

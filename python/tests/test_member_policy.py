@@ -59,5 +59,5 @@ def test_trainer_exits_with_the_line_that_accepts_the_run(consortium, base_direc
     assert "its minimum_updates is 1, but the policy has 4; to accept it, set `minimum_updates = 1`" in last_line
     assert get_status(consortium)["policy_refusal"]["lines"] == ["minimum_updates = 1"]
     (member,) = consortium.run_command("status")["members"]
-    assert "its minimum_updates is 1" in member["withdrawal_reason"]
+    assert member["withdrawal_reason"] == "its policy requires minimum_updates 4"
     assert not (directory / "first-run.toml").exists()
