@@ -58,7 +58,7 @@ def test_overlapping_terms_leave_no_part():
     assert redact_text("the First Acme Bank Trust fund", ["First Acme", "Acme Bank Trust"]) == "the [REDACTED] fund"
 
 
-def test_each_of_100_000_terms_is_found():
+def test_each_of_100_000_terms_is_found_across_chunks():
     generator = random.Random(0)
     terms = [" ".join("".join(generator.choices("bcdfgklmz", k=7)) for _ in range(2)) for _ in range(100_000)]
     text = "".join(f"between {term.upper().replace(' ', chr(10))}; " for term in terms)

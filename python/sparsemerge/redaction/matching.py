@@ -11,6 +11,8 @@ from ahocorasick_rs import AhoCorasick
 
 # Shorter terms would match ordinary words: "Tobe" is "to be", and "Wa" with an s is "was".
 MINIMUM_SPLIT_LENGTH, MINIMUM_SUFFIXED_LENGTH = 6, 4
+# A search needs 55 bytes per character. No match is expected to be longer than the overlap.
+CHUNK_LENGTH, CHUNK_OVERLAP_LENGTH = 1 << 20, 1 << 16
 IGNORED_CHARACTER = regex.compile(r"[\p{Default_Ignorable_Code_Point}\P{ccc=0}]")
 KEY_CHARACTER = regex.compile(r"[\p{L}\p{N}\p{M}--\N{MODIFIER LETTER APOSTROPHE}]", regex.VERSION1)
 # In these scripts a word can end at any character.
@@ -53,7 +55,7 @@ def compute_key(text: str) -> str:
 
 
 class TermMatcher:
-    """Finds each of `terms` that begins and ends at a word boundary. Its time does not depend on their number."""
+    """Finds each of `terms` that begins and ends at a word boundary. Its time hardly depends on their number."""
 
     def __init__(self, terms: Iterable[str]) -> None:
         word_counts: dict[str, int] = {}
@@ -65,7 +67,16 @@ class TermMatcher:
         self._automaton = AhoCorasick(self.keys, store_patterns=False)
 
     def find_spans(self, text: str) -> list[Span]:
-        """Returns every match. They may overlap."""
+        """Returns every match, in any order. They may overlap."""
+        spans = []
+        for offset in range(0, len(text), CHUNK_LENGTH):
+            start = max(0, offset - CHUNK_OVERLAP_LENGTH)
+            for span in self._search_chunk(text[start : offset + CHUNK_LENGTH + CHUNK_OVERLAP_LENGTH]):
+                if offset <= start + span.start < offset + CHUNK_LENGTH:
+                    spans.append(Span(start + span.start, start + span.end))
+        return spans
+
+    def _search_chunk(self, text: str) -> list[Span]:
         code_points = numpy.frombuffer(text.encode("utf-32-le", "surrogatepass"), numpy.uint32)
         distinct_points = numpy.flatnonzero(numpy.bincount(code_points)).tolist()
         folded = {point: _fold_character(chr(point)) for point in distinct_points}
