@@ -1,0 +1,72 @@
+package round_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+)
+
+// createClosedRound returns a state whose run has closed round 1.
+func createClosedRound() (*round.State, *round.Run) {
+	state := round.NewState()
+	request := protocol.RunRequest{Run: protocol.RunID{1}, Settings: protocol.RunSettings{Rounds: 10}}
+	state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: request, Manifest: digest.Digest{1}}})
+	run := state.GetLastRun()
+	run.Round = &round.Round{Descriptor: protocol.Descriptor{Round: 1}, Closed: true}
+	return state, run
+}
+
+func planKeyEpoch(state *round.State, keyName string) *round.Command {
+	current := state.GetKeyEpoch()
+	epoch := protocol.KeyEpoch{Number: current.Number + 1, Key: createKey(keyName), PreviousKey: current.Key, LastManifests: state.ListLastManifests()}
+	return &round.Command{AddKeyEpoch: &round.AddKeyEpoch{Epoch: round.KeyEpoch{KeyEpoch: epoch}, Revocations: state.Revocations}}
+}
+
+func newRevocation(name string) *round.Command {
+	return &round.Command{RevokeCertificates: &round.RevokeCertificates{Revocations: protocol.Revocations{name: time.Unix(1, 0)}}}
+}
+
+func TestKeyEpochIsRefusedAfterAChangeOfWhatItStates(t *testing.T) {
+	for expected, createChange := range map[string]func(*round.State) *round.Command{
+		"lacks the newest version": func(state *round.State) *round.Command {
+			return &round.Command{Publish: &round.Publish{Run: state.GetLastRun().ID, Round: 1}}
+		},
+		"does not follow":                func(state *round.State) *round.Command { return planKeyEpoch(state, "other") },
+		"revoked after the key was sent": func(*round.State) *round.Command { return newRevocation("coordinator-1") },
+	} {
+		state, _ := createClosedRound()
+		delayed := planKeyEpoch(state, "delayed")
+		require.Nil(t, state.ApplyCommand(createChange(state)).Refusal)
+		require.ErrorContains(t, state.ApplyCommand(delayed).Refusal, expected)
+	}
+}
+
+func TestManifestOfAReplacedKeyIsNotCommitted(t *testing.T) {
+	state, run := createClosedRound()
+	require.Nil(t, state.ApplyCommand(planKeyEpoch(state, "new")).Refusal)
+	publish := &round.Command{Publish: &round.Publish{Run: run.ID, Round: 1}}
+	require.Equal(t, protocol.CodeUnavailable, state.ApplyCommand(publish).Refusal.Code)
+	publish.KeyEpoch = 1
+	require.Nil(t, state.ApplyCommand(publish).Refusal)
+	require.EqualValues(t, 1, run.GetVersion())
+}
+
+func TestRotationIsDueFromTheRevocationOfACoordinatorUntilALaterEpoch(t *testing.T) {
+	state := round.NewState()
+	earlier := planKeyEpoch(state, "earlier")
+	state.ApplyCommand(earlier)
+	state.ApplyCommand(newRevocation("aggregator-1"))
+	require.False(t, state.IsKeyRotationDue)
+	state.ApplyCommand(newRevocation("coordinator-1"))
+	require.Nil(t, state.ApplyCommand(earlier).Refusal, "a repeat succeeds")
+	require.True(t, state.IsKeyRotationDue)
+	state.ApplyCommand(planKeyEpoch(state, "later"))
+	state.ApplyCommand(newRevocation("monitor"))
+	require.False(t, state.IsKeyRotationDue)
+	require.Len(t, state.KeyEpochs, 2)
+}
