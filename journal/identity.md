@@ -30,5 +30,4 @@ truncated, expired, from another cluster or for another role. A signal would hav
 
 **Certificates are backdated by a day.** Otherwise a node whose clock is an hour slow refuses a new cluster for an hour.
 
-**Left out:** revocation of node certificates. A coordinator holds the signing key, so revoking its certificate would
-not end the damage; the threat model says to create a new cluster.
+[Revocation](revocation.md) and [key epochs](key-epochs.md) came later.

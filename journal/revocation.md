@@ -24,8 +24,8 @@ Members at first checked no revocation, so a replaced coordinator that kept runn
 | **A view from the same replica before an upload, after each failure** | One more request per failover. A removed replica has no quorum, so it cannot answer |
 | The list from a majority before each upload | A member that reaches only one coordinator could not upload, and a forged view can replace the addresses anyway |
 
-Both marked options are built. Not solved: the signing key cannot be rotated, so the thief of a coordinator's directory can
-forge a view for a member that has not learnt of the revocation. That still needs a new cluster.
+Both marked options are built. The thief of a coordinator's directory can still forge a view for a member that has learnt of neither
+the revocation nor the next [key epoch](key-epochs.md).
 
 ## Nodes that have forgotten a revocation
 

@@ -1,13 +1,13 @@
 package protocol
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 
@@ -53,13 +53,14 @@ func (c KeyChain) AddEpochs(added KeyEpochs) (KeyChain, error) {
 	}
 	union := slices.Clone(c.epochs)
 	for _, signed := range added.Epochs {
+		if slices.ContainsFunc(union, func(known verifiedEpoch) bool { return bytes.Equal(known.signed.Body, signed.Body) }) {
+			continue
+		}
 		epoch, err := signed.verifyEpoch(authorityKey)
 		if err != nil {
 			return c, err
 		}
-		if !slices.ContainsFunc(union, func(known verifiedEpoch) bool { return reflect.DeepEqual(known.KeyEpoch, epoch) }) {
-			union = append(union, verifiedEpoch{epoch, signed})
-		}
+		union = append(union, verifiedEpoch{epoch, signed})
 	}
 	slices.SortStableFunc(union, func(a, b verifiedEpoch) int { return cmp.Compare(a.Number, b.Number) })
 	c.authorityCertificate, c.epochs = added.Authority, union

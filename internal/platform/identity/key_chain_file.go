@@ -19,44 +19,50 @@ import (
 const keyEpochsBlock = "SPARSEMERGE KEY EPOCHS 1"
 
 // ReadKeyChain reads a ClusterKeyFile. The chain has no Authority if the file has no epoch.
-func ReadKeyChain(path string) (chain protocol.KeyChain, err error) {
-	content, err := os.ReadFile(path)
+func ReadKeyChain(path string) (protocol.KeyChain, error) {
+	clusterKey, epochs, err := readClusterKeyFile(path)
+	chain := protocol.KeyChain{ClusterKey: clusterKey}
+	if err != nil || len(epochs.Epochs) == 0 {
+		return chain, err
+	}
+	chain.Authority = digest.ComputeSHA256(epochs.Authority)
+	return addStoredEpochs(path, chain, epochs)
+}
+
+// LoadKeyEpochs returns chain with the epochs of the ClusterKeyFile in directory, or unchanged after an error.
+func LoadKeyEpochs(directory string, chain protocol.KeyChain) (protocol.KeyChain, error) {
+	path := filepath.Join(directory, ClusterKeyFile)
+	_, epochs, err := readClusterKeyFile(path)
 	if err != nil {
 		return chain, err
 	}
-	if chain.ClusterKey, err = parsePEM[ed25519.PublicKey](path, content, x509.ParsePKIXPublicKey); err != nil {
-		return chain, err
-	}
-	_, content = pem.Decode(content)
-	block, rest := pem.Decode(content)
-	if block == nil && !bytes.Contains(rest, []byte("-----")) { // A truncated block must not bring a replaced key back.
-		return chain, nil
-	}
-	if block == nil || block.Type != keyEpochsBlock {
-		return chain, fmt.Errorf("%s is damaged or from a later release: expected a %q block after the public key", path, keyEpochsBlock)
-	}
-	var epochs protocol.KeyEpochs
-	if err = json.Unmarshal(block.Bytes, &epochs); err == nil {
-		chain.Authority = digest.ComputeSHA256(epochs.Authority)
-		chain, err = chain.AddEpochs(epochs)
-	}
-	if err != nil {
+	return addStoredEpochs(path, chain, epochs)
+}
+
+func addStoredEpochs(path string, chain protocol.KeyChain, epochs protocol.KeyEpochs) (_ protocol.KeyChain, err error) {
+	if chain, err = chain.AddEpochs(epochs); err != nil {
 		return chain, fmt.Errorf("%s: %w", path, err)
 	}
 	return chain, nil
 }
 
-// LoadKeyEpochs returns chain with the epochs of the ClusterKeyFile in directory.
-func LoadKeyEpochs(directory string, chain protocol.KeyChain) (protocol.KeyChain, error) {
-	path := filepath.Join(directory, ClusterKeyFile)
-	stored, err := ReadKeyChain(path)
+func readClusterKeyFile(path string) (clusterKey ed25519.PublicKey, epochs protocol.KeyEpochs, _ error) {
+	content, err := os.ReadFile(path)
+	if err == nil {
+		clusterKey, err = parsePEM[ed25519.PublicKey](path, content, x509.ParsePKIXPublicKey)
+	}
 	if err != nil {
-		return chain, err
+		return nil, epochs, err
 	}
-	if chain, err = chain.AddEpochs(stored.GetEpochs()); err != nil {
-		return chain, fmt.Errorf("%s: %w", path, err)
+	_, content = pem.Decode(content)
+	block, rest := pem.Decode(content)
+	if block == nil && !bytes.Contains(rest, []byte("-----")) { // A truncated block must not bring a replaced key back.
+		return clusterKey, epochs, nil
 	}
-	return chain, nil
+	if block == nil || block.Type != keyEpochsBlock || json.Unmarshal(block.Bytes, &epochs) != nil {
+		return nil, epochs, fmt.Errorf("%s is damaged or from a later release: expected a %q block after the public key", path, keyEpochsBlock)
+	}
+	return clusterKey, epochs, nil
 }
 
 // StoreKeyChain adds chain to the ClusterKeyFile in directory. It replaces a file that is damaged or another cluster's.
