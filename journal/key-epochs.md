@@ -54,6 +54,8 @@ accept a forged run forever. `verify` therefore refuses them unless `--as-of` st
 
 - An excerpt only claims its manifest's digest. A replaced key could sign a false excerpt with the true digest, which passes the comparison with the epoch.
   Agents therefore accept excerpts only from the newest key, and `verify` reports `is_forgeable`.
+- The epoch alone did not protect a newly invited member: a view without a descriptor is unsigned, and could name a forged version from before the rotation.
+  The epoch therefore also states the revocations, and the invitation names the epoch, so that member refuses the thief's certificate.
 - A rotation that is due after every earlier revocation would have run during the upgrade, and cut off the agents of 0.5.0. Only a revocation after the upgrade makes it due.
 
 ## Cost

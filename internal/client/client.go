@@ -53,7 +53,7 @@ type Config struct {
 	ExtraStallTime time.Duration
 	// OnFailure, if set, observes each attempt that failed without a conclusive answer.
 	OnFailure func(address string, err error)
-	// AddRevocations, if set, receives the revocations of each view. An update then goes only to a replica that has answered
+	// AddRevocations, if set, receives the revocations of each view and key epoch. An update then goes only to a replica that has answered
 	// with a view since the last failure. A removed replica has no quorum for that, so it gets no update even from a
 	// member that has not learnt of the removal.
 	AddRevocations func(protocol.Revocations)

@@ -36,7 +36,9 @@ func (c *Client) AddKeyEpochs(added protocol.KeyEpochs) error {
 			return fmt.Errorf("store the key epochs: %w", err)
 		}
 	}
-	c.keys.chain = union
+	if c.keys.chain = union; c.config.AddRevocations != nil {
+		c.config.AddRevocations(union.GetNewestEpoch().Revocations)
+	}
 	return nil
 }
 
@@ -88,7 +90,7 @@ func (c *Client) RequestSigningKey(ctx context.Context) error {
 	return c.postMessage(ctx, newRequest(protocol.RouteRequestSigningKey), nil)
 }
 
-// StartKeyEpoch returns once the epoch of epochRequest is committed.
-func (c *Client) StartKeyEpoch(ctx context.Context, epochRequest protocol.KeyEpochRequest) error {
-	return c.postMessage(ctx, newRequest(protocol.RouteAddKeyEpoch), epochRequest)
+// StartKeyEpoch returns once epoch, whose key a majority of the coordinators must have, is committed. It is idempotent.
+func (c *Client) StartKeyEpoch(ctx context.Context, epoch protocol.SignedKeyEpoch) error {
+	return c.postMessage(ctx, newRequest(protocol.RouteAddKeyEpoch), epoch)
 }

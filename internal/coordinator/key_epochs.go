@@ -38,18 +38,18 @@ func (c *coordinator) handleSigningKeyState(*apiCall) (any, error) {
 }
 
 func (c *coordinator) handleAddKeyEpoch(call *apiCall) (any, error) {
-	var request protocol.KeyEpochRequest
-	if err := call.readJSON(&request); err != nil {
+	var signed protocol.SignedKeyEpoch
+	if err := call.readJSON(&signed); err != nil {
 		return nil, err
 	}
-	chain, err := c.verifyKeyEpochs(request.Epoch)
+	chain, err := c.verifyKeyEpochs(signed)
 	if err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "%v", err)
 	}
-	epoch := round.KeyEpoch{KeyEpoch: chain.GetNewestEpoch(), Signed: request.Epoch}
+	epoch := round.KeyEpoch{KeyEpoch: chain.GetNewestEpoch(), Signed: signed}
 	// The epoch of a later restore could not supersede one from the future.
 	if now := identity.GetWallTime(); epoch.Number > uint64(now.Add(identity.ClockTolerance).UnixMilli()) {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "the epoch's number is %d, expected about the Unix time %d ms; check the clocks", epoch.Number, now.UnixMilli())
 	}
-	return c.executeOperatorCommand(call, &round.Command{AddKeyEpoch: &round.AddKeyEpoch{Epoch: epoch, Revocations: request.Revocations}})
+	return c.executeOperatorCommand(call, &round.Command{AddKeyEpoch: &round.AddKeyEpoch{Epoch: epoch}})
 }

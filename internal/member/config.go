@@ -144,6 +144,7 @@ func (c Config) newClient(key ed25519.PrivateKey, options clientOptions) (*clien
 	transport := client.TransportOptions{Proxy: c.Proxy, UseEnvironmentProxy: true, DialContext: options.dialContext}
 	revocations := new(identity.RevocationList)
 	revocations.AddRevocations(c.Revocations)
+	revocations.AddRevocations(c.keys.GetNewestEpoch().Revocations)
 	httpClient, cacheHTTP, err := client.NewMemberHTTP(key, c.Authority, revocations, transport)
 	if err != nil {
 		return nil, err

@@ -44,13 +44,13 @@ func (o *Operator) RotateSigningKey(ctx context.Context) (protocol.KeyEpoch, err
 		}
 		epoch := protocol.KeyEpoch{
 			Number: max(uint64(identity.GetWallTime().UnixMilli()), state.Epoch+1, o.Client.GetKeyChain().GetNewestEpoch().Number+1),
-			Key:    key.Public().(ed25519.PublicKey), PreviousKey: state.Key, LastManifests: state.LastManifests,
+			Key:    key.Public().(ed25519.PublicKey), PreviousKey: state.Key, LastManifests: state.LastManifests, Revocations: revocations,
 		}
 		signed, err := authority.SignKeyEpoch(epoch)
 		if err != nil {
 			return protocol.KeyEpoch{}, err
 		}
-		err = o.Client.StartKeyEpoch(ctx, protocol.KeyEpochRequest{Epoch: signed, Revocations: revocations})
+		err = o.Client.StartKeyEpoch(ctx, signed)
 		if protocol.GetCode(err) == protocol.CodeConflict { // The state may have changed.
 			refusedState, refusal = state, err
 			continue

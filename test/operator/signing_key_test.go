@@ -151,6 +151,10 @@ func TestRevokedCoordinatorDoesNotGetTheNewSigningKey(t *testing.T) {
 	// A member that is invited afterwards has the epoch before it has seen any view.
 	c.enrolMember("first", "first", "--contracts", "1")
 	require.Equal(t, state.Key, c.getStoredEpoch("first").Key)
+	joined, err := member.NewClient(c.getPath("first"))
+	require.NoError(t, err)
+	_, err = joined.SelectReplica(subject.Address, 1).GetView(t.Context(), "")
+	require.ErrorIs(t, err, identity.ErrRevoked)
 
 	stolenProcess.KillProcess()
 	clustertest.StartNodes(t, c.cluster)

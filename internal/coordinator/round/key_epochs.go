@@ -35,13 +35,11 @@ func (s *State) ListLastManifests() (manifests []protocol.ManifestReference) {
 // AddKeyEpoch replaces the signing key. The proposer has verified the authority's signature.
 type AddKeyEpoch struct {
 	Epoch KeyEpoch `json:"epoch"`
-	// Revocations are those of protocol.KeyEpochRequest.
-	Revocations protocol.Revocations `json:"revocations,omitempty"`
 }
 
 func (c *AddKeyEpoch) computeDecision(s *State, _ *Command) (decision, error) {
 	current := s.GetKeyEpoch()
-	_, hasLaterRevocation := c.Revocations.ComputeUnion(s.Revocations)
+	_, hasLaterRevocation := c.Epoch.Revocations.ComputeUnion(s.Revocations)
 	switch {
 	case slices.ContainsFunc(s.KeyEpochs, func(epoch KeyEpoch) bool { return epoch.Key.Equal(c.Epoch.Key) }):
 		return decision{}, nil

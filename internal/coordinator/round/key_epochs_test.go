@@ -23,8 +23,8 @@ func createClosedRound() (*round.State, *round.Run) {
 
 func planKeyEpoch(state *round.State, keyName string) *round.Command {
 	current := state.GetKeyEpoch()
-	epoch := protocol.KeyEpoch{Number: current.Number + 1, Key: createKey(keyName), PreviousKey: current.Key, LastManifests: state.ListLastManifests()}
-	return &round.Command{AddKeyEpoch: &round.AddKeyEpoch{Epoch: round.KeyEpoch{KeyEpoch: epoch}, Revocations: state.Revocations}}
+	epoch := protocol.KeyEpoch{Number: current.Number + 1, Key: createKey(keyName), PreviousKey: current.Key, LastManifests: state.ListLastManifests(), Revocations: state.Revocations}
+	return &round.Command{AddKeyEpoch: &round.AddKeyEpoch{Epoch: round.KeyEpoch{KeyEpoch: epoch}}}
 }
 
 func newRevocation(name string) *round.Command {

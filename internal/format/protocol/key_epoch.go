@@ -18,7 +18,7 @@ const (
 	RouteSigningKeyState   Route = "GET /v1/operator/signing-key"   // SigningKeyState
 	RouteStoreSigningKey   Route = "POST /v1/operator/signing-keys" // SigningKeySeed; acts on the addressed replica; also for coordinators
 	RouteRequestSigningKey Route = "POST /v1/signing-key-requests"  // for a coordinator, to whose address the replica sends the key
-	RouteAddKeyEpoch       Route = "POST /v1/operator/key-epochs"   // KeyEpochRequest
+	RouteAddKeyEpoch       Route = "POST /v1/operator/key-epochs"   // SignedKeyEpoch; CodeConflict if the SigningKeyState has changed
 )
 
 const (
@@ -38,6 +38,8 @@ type KeyEpoch struct {
 	PreviousKey ed25519.PublicKey `json:"previous_key,omitempty"`
 	// LastManifests has the last manifest of each run of which PreviousKey has signed one.
 	LastManifests []ManifestReference `json:"last_manifests,omitempty"`
+	// Revocations were in force when the private key was sent, so none of their subjects has it.
+	Revocations Revocations `json:"revocations,omitempty"`
 }
 
 // ManifestReference identifies the signed manifest of a version.
@@ -101,12 +103,4 @@ type SigningKeyState struct {
 // SigningKeySeed is a private signing key.
 type SigningKeySeed struct {
 	Seed []byte `json:"seed"`
-}
-
-// KeyEpochRequest starts an epoch whose key a majority of the coordinators has stored. It is refused with CodeConflict if the
-// SigningKeyState has changed. A repeat succeeds.
-type KeyEpochRequest struct {
-	Epoch SignedKeyEpoch `json:"epoch"`
-	// Revocations were in force when the key was sent. The subject of a later one may have received it.
-	Revocations Revocations `json:"revocations,omitempty"`
 }
