@@ -1,5 +1,7 @@
 # The result and the pauses follow from votes
 
+This is the rule of 0.5.0. [paired-evaluation.md](paired-evaluation.md) describes its replacement.
+
 **Problem.** The rule of [0.4.0](run-result.md) could deliver the wrong adapter in plain use, and each case had the same three causes.
 It compared a report with other members' reports, or with another sample. It counted the reports of one set of members against the
 size of another. And it took a missing report for the absence of damage. Independent models that tested rounds, the trainer and the

@@ -1,0 +1,52 @@
+# The result follows from a paired evaluation, or is undecided
+
+**Problem.** The [running tally](result-votes.md) of 0.5.0 had to deliver some version, so it needed a rule for each way in which reports can be
+missing: provisional baselines, deficits, a second denominator, a confirmed version and six timeouts. It still delivered wrong versions. After
+`run continue`, with 4 of 8 trainers stopped, it delivered version 3, which all three reporters had found 0.2 nats worse than version 0.
+Two of five silent members, one rise and two gains gave the last version, and the mirrored reports gave version 0, although no rule can tell
+which side is false. The tally also ran in the state machine, so each correction needed a new format, and a restore could compute another result.
+
+**Decision.** The cluster stores each member's losses on its newest sample and nothing derived from them. `learning/comparison` is a pure function of
+those, the leader commits its outcome, and the outcome may be `undecided`. A member that lacks the start or the best version downloads it.
+[docs/runs.md](../docs/runs.md#the-result-of-a-run) states the rule. The report of 0.5.0 is kept as the message, one per version, because its
+`base_loss` already identifies the sample. A trainer of that release therefore still votes if it has evaluated version 0.
+
+These options were decided by counterexample, not by measurement:
+
+| Option | Why it was not taken |
+| --- | --- |
+| One report with all candidates, at the end of the run | No pause and no best version during the run, and each member downloads two more versions: over 8 minutes at 40M parameters and 5 Mbit/s. |
+| Rank versions by the improvement that most voters reach | Members' improvements differ more than versions do, so a minority can move each version's quantile, and select one that all honest members find worse. |
+| Each member approves what is near its own lowest loss | The minimum of a noisy series is biased, so no version of a plateau has a majority. |
+| Only members that evaluated exactly the best version vote | Members evaluate at different intervals. If 55% have that version, the next best needs nine in ten of them, and the best version stalls. |
+| The base model's loss stands for version 0 of a new adapter | A member on a new sample then has a start but no best version, and accepts a version that has lost most of the gain. |
+| Both outcomes need more than half | An even split with every vote in would be undecided. Half is no minority, so half suffice to keep the best version. |
+| A loss on public text votes in any run, with a tolerance of 25% | It is not evidence on contracts, and needed its own denominator. |
+| A run that nobody evaluates delivers its last version | It is the largest case of missing evidence. `export --last` costs the operator one flag. |
+| `undecided` is final | Nothing has been delivered, so a later majority contradicts nobody. This makes every timeout harmless, and the replicas' records of last polls and outages could be deleted. |
+
+**The pause.** Any rule that counts a majority lets almost half of the voters pause a run with one unlucky honest member, unless the tolerance is
+far above the noise. Pauses in 200 plateaus of 40 versions, with the noise of the [run with 400 members](loss-regression.md), where just under half of the
+voters report a rise at every version. One seed. Without false reports, only the first row paused: 24 times, with 3 voters.
+
+| Tolerance, of the base loss | 3 voters | 7 | 13 | 51 | 101 | 401 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1% | 145 | 125 | 129 | 179 | 196 | 200 |
+| 2% | 1 | 1 | 5 | 7 | 7 | 27 |
+| 3% | 0 | 0 | 0 | 0 | 0 | 1 |
+| **4%** | 0 | 0 | 0 | 0 | 0 | 0 |
+
+**A wrong guess** was that 2%, three times in a row, is safe, because it is almost three deviations of a difference. But the best version is selected for
+its low losses, so the honest members' references are lucky ones, and all three comparisons share them.
+
+**Costs.**
+- The run with 400 members, whose loss rose by up to 2%, no longer pauses. It warns at versions 17 to 19, and its result is version 13. The tally paused at 19 and chose 14.
+  A missed pause costs training time, but not the result.
+- Only 265 of those 400 members had evaluated version 0, so a new best version needed three quarters of them. It lagged by up to four versions.
+- Members that never evaluate count against both outcomes. A run in which they are half, or in which they are a large minority and the others disagree, is undecided.
+- If most voters lose contact for over 15 s at the end, the others are told `undecided`, and get the adapter only at their next start. The tally waited until the deadline.
+- Version 0 is retained for the whole run.
+- A private run is still decided on one short public text. Damage below 2% against the best version is delivered, though none against the start.
+
+**Upgrade.** A stored run keeps the version that 0.5.0 would export, an active one until its next round. Its best version becomes the start, because version 0
+may be deleted, and its members' baselines become their losses of that version.
