@@ -103,7 +103,7 @@ func TestOnlyRetryableRefusalsAreRetriedAndWithTheSameIdempotencyKey(t *testing.
 	keys := make(chan string, 10)
 	coordinators := startReplicas(t, 0, func(number int64, writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == protocol.RouteCommandCount.FormatPath() {
-			_, _ = writer.Write([]byte("0"))
+			_, _ = writer.Write([]byte("1"))
 			return
 		}
 		keys <- request.Header.Get(protocol.HeaderIdempotencyKey)

@@ -90,6 +90,7 @@ func TestStatusFromTheLeaderReportsABlockedFollowerLink(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.StartCluster(t, 3, 0)
 	source, target, _ := blockFollowerLink(t, cluster)
+	require.NoError(t, cluster.Operator.Client.SelectReplica(source.Address, 60).CheckReadiness(t.Context()))
 	leaderIndex := slices.IndexFunc(cluster.Coordinators, func(node *localcluster.Node) bool { return node != source && node != target })
 	report, err := newObserver(cluster, cluster.Coordinators[leaderIndex].Address).NewReporter().GetReport(t.Context())
 	require.NoError(t, err)

@@ -33,11 +33,10 @@ func (c *consortium) eraseCoordinators() {
 	clustertest.StartNodes(c.t, c.cluster)
 }
 
-// enrolMember joins without an agent, and returns the invitation.
-func (s shell) enrolMember(directory string, inviteArguments ...string) string {
+// enrolMember joins without an agent.
+func (s shell) enrolMember(directory string, inviteArguments ...string) {
 	invitation := strings.TrimSpace(s.runCommand(append([]string{"member", "invite"}, inviteArguments...)...))
 	s.runCommand("member", "join", invitation, "--directory", directory)
-	return invitation
 }
 
 func (s shell) getMembersByName() map[string]protocol.MemberStatus {
