@@ -83,6 +83,7 @@ func checkRunContinues(s shell, expected storedState) {
 		require.Equal(s.t, expectedMember, s.readStoredMember(name), name)
 	}
 	s.startStoredCoordinator()
+	s.rotateSigningKey() // The open round was started, and has an update, under the stored key.
 	s.checkStoredState(expected)
 
 	// The open round needs both members, so it closes only with the stored saved update and the stored outbox.
@@ -90,6 +91,7 @@ func checkRunContinues(s shell, expected storedState) {
 	s.waitUntil(func(t *assert.CollectT) { require.Equal(t, expected.Version+1, s.getRun().Version) })
 	require.Equal(s.t, expected.Version+2, s.trainRound(firms...).Version)
 
+	s.runCommand("verify", evidencePath, "--directory", outboxMemberPath)
 	s.runCommand("evidence", "continued")
 	for name, expectedMember := range expected.Members {
 		summary := runJSON[evidence.Summary](s, "verify", "continued", "--directory", name)
