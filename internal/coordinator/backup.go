@@ -13,7 +13,7 @@ import (
 // backupIdleTimeout is how long the blobs of an interrupted backup or export are kept.
 const backupIdleTimeout = 5 * time.Minute
 
-func (c *coordinator) handleBackup(call *apiCall) (_ any, err error) {
+func (c *coordinator) handleBackup(*apiCall) (_ any, err error) {
 	var backup protocol.Backup
 	c.machine.readState(func(state *round.State) {
 		backup.Blobs = state.ListBlobs()

@@ -77,12 +77,17 @@ func (c *coordinator) newResultHandler() handler {
 	}
 }
 
+// isResultPending is also true for an undecided result that the leader is about to replace.
+func isResultPending(state *round.State, run *round.Run) bool {
+	return state.IsResultPending(run) || (run == state.GetLastRun() && !run.HasResult() && policy.PlanSelection(run).Result != nil)
+}
+
 func (c *coordinator) readResult(id protocol.RunID) (result protocol.RunResult, err error) {
 	c.machine.readState(func(state *round.State) {
 		var run *round.Run
 		if run, err = state.FindRun(id); err == nil {
 			result = run.GetResult()
-			result.IsPending = state.IsResultPending(run)
+			result.IsPending = isResultPending(state, run)
 		}
 	})
 	return result, err
@@ -101,7 +106,7 @@ func (c *coordinator) waitForResult(ctx context.Context, id protocol.RunID) erro
 		var undecided *protocol.RunResult
 		c.machine.readState(func(state *round.State) {
 			run, _ := state.FindRun(id) // Runs are never deleted.
-			if isPending = state.IsResultPending(run); isPending && wait.addPoll(time.Since(lastPoll), run, readiness) && policy.PlanSelection(run).Result == nil {
+			if isPending = isResultPending(state, run); isPending && wait.addPoll(time.Since(lastPoll), run, readiness) && policy.PlanSelection(run).Result == nil {
 				undecided = new(run.GetResult())
 			}
 		})

@@ -83,7 +83,7 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 func (c *coordinator) waitForLastResult(ctx context.Context, next protocol.RunID) error {
 	var pending protocol.RunID
 	c.machine.readState(func(state *round.State) {
-		if run := state.GetLastRun(); run != nil && run.ID != next && state.IsResultPending(run) {
+		if run := state.GetLastRun(); run != nil && run.ID != next && isResultPending(state, run) {
 			pending = run.ID
 		}
 	})

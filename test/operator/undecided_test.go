@@ -21,8 +21,8 @@ func (c *consortium) submitLosses(firms []*firm, losses ...float64) {
 	}
 }
 
-func (c *consortium) trainWithoutLosses(firms []*firm) protocol.RunStatus {
-	return c.completeRound(firms, func(index int, task *member.Task) { c.submitDelta(firms[index], task, index) })
+func (c *consortium) trainWithoutLosses(firms []*firm) {
+	c.completeRound(firms, func(index int, task *member.Task) { c.submitDelta(firms[index], task, index) })
 }
 
 func (c *consortium) stopAgents(firms []*firm) {

@@ -191,3 +191,18 @@ func TestPageFollowsTheClusterThroughAnOutage(t *testing.T) {
 	cluster.observation.Store(nil)
 	p.WaitForText(".alert.critical", "cluster.toml is missing")
 }
+
+func TestPageLabelsAnUndecidedResultAndOneOfPublicText(t *testing.T) {
+	t.Parallel()
+	status := generateStatus()
+	status.Runs[0].State, status.Runs[0].IsResultUndecided = protocol.RunFinished, true
+	cluster := startFakeCluster(t, status)
+	p := browsertest.OpenPage(t, cluster.pageURL)
+	p.WaitForText("#summary", "ResultUndecided")
+	p.WaitForText("#warnings", "the run has no result yet")
+
+	status = generateStatus()
+	status.Runs[0].State, status.Runs[0].IsResultPublic = protocol.RunFinished, true
+	cluster.setStatus(status, true)
+	p.WaitForText("#summary", "unverified: chosen on public text")
+}

@@ -146,7 +146,11 @@ func TestLateReportsDecideAnUndecidedResultButChangeNoOther(t *testing.T) {
 	require.False(t, e.state.IsResultPending(e.run))
 	e.reportLoss(1, 5, 9, 3)
 	require.True(t, e.state.IsResultPending(e.run), "the other trainers may have been restarted too")
+	e.recordTimeout()
+	e.reportLoss(1, 5, 9, 3.5)
+	require.False(t, e.state.IsResultPending(e.run), "one member must not delay the next run repeatedly")
 	e.reportLoss(2, 5, 9, 3)
+	e.reportLoss(3, 5, 9, 3)
 	e.recordSelection()
 	for member := uint32(1); member <= 3; member++ {
 		e.reportLoss(member, 0, 4, 4)

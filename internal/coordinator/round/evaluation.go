@@ -147,8 +147,9 @@ func (c *Evaluate) computeDecision(s *State, _ *Command) (decision, error) {
 		if run.Ending == "" { // The contacts of a finished run are not recorded.
 			s.addVoters(run)
 		}
-		if e.Voters[c.Member] && !run.HasResult() {
-			e.Result = nil // The other voters may be about to report too.
+		// The other voters may be about to report too. Each can renew the wait for an undecided result only once.
+		if e.Voters[c.Member] && score.Version == run.GetVersion() && e.SampleCounts[c.Member] == 1 && !run.HasResult() {
+			e.Result = nil
 		}
 	}), nil
 }
