@@ -210,6 +210,7 @@ REMOTE_LINK = "<link rel=stylesheet href=https://example.invalid/a.css>"
         ("<base href=https://example.invalid/><link rel=stylesheet href=local.css>", ["style-sheet"]),
         ("<link rel=stylesheet href=local.css>", []),
         (FONT_LINK, []),
+        ("<style>@import url(https://themes.googleusercontent.com/fonts/css?kit=a1);</style>", []),
         ("<style>@import url('https://fonts.googleapis.com/css?family=Lora');</style>", []),
         (REMOTE_LINK.replace(">", " media=print>"), []),
         ("<script type=application/ld+json>{}</script>", []),

@@ -19,8 +19,10 @@ from tinycss2.serializer import serialize_string_value
 # Of all files of one page. A file counts once per reference.
 MAXIMUM_EMBEDDED_BYTES = 64 << 20
 REMOTE_URL = re.compile(r"(?i)\s*(https?:|ftp:|//)")
-# The style sheets of these services only define fonts.
-FONT_SERVICE_URL = re.compile(r"\s*(https?:|file:)?//(fonts\.(googleapis\.com|bunny\.net)|use\.typekit\.net)/")
+# The style sheets of these services only define fonts. The last form is that of an export from Google Docs.
+FONT_SERVICE_URL = re.compile(
+    r"\s*(https?:|file:)?//(fonts\.(googleapis\.com|bunny\.net)/|use\.typekit\.net/|[\w.]+/fonts/css\?kit=)"
+)
 # It replaces each word that a linked style sheet generates.
 OMITTED_WORD = "¤¤"
 # The strings of these properties and descriptors are displayed.
