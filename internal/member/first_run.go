@@ -47,8 +47,20 @@ func writeFirstRun(directory string, first firstRun) error {
 	return config.WriteTOML(filepath.Join(directory, firstRunFileName), first)
 }
 
-// recordFirstRun stores offer if it is the member's first, or raises the first run's derived minimum. The caller holds
-// transitionMutex.
+// findWeakest returns the first of disclosures, lowered to accept the others. An open round can predate the settings.
+func findWeakest(disclosures []protocol.Disclosure) protocol.Disclosure {
+	weakest := disclosures[0]
+	for _, other := range disclosures[1:] {
+		if minimum := other.ComputeMinimumUpdates(other.RosterCount); minimum < weakest.ComputeMinimumUpdates(other.RosterCount) {
+			weakest.MinimumUpdates = minimum
+		}
+		weakest.HasUnequalWeights = weakest.HasUnequalWeights || other.HasUnequalWeights
+	}
+	return weakest
+}
+
+// recordFirstRun stores offer if it is the member's first, or raises the first run's derived minimum as far as that run
+// has. The caller holds transitionMutex.
 func (a *agent) recordFirstRun(subject runSubject, offer protocol.Disclosure) error {
 	first, err := readFirstRun(a.directory)
 	if err != nil {
@@ -57,8 +69,9 @@ func (a *agent) recordFirstRun(subject runSubject, offer protocol.Disclosure) er
 	if first == nil {
 		return writeFirstRun(a.directory, firstRun{runSubject: subject, Disclosure: offer})
 	}
-	previousMinimum := first.ComputeMinimumUpdates(offer.RosterCount)
-	if first.RosterCount = offer.RosterCount; first.Run == offer.Run && first.ComputeMinimumUpdates(offer.RosterCount) > previousMinimum {
+	rosterCount, previousMinimum := offer.RosterCount, first.ComputeMinimumUpdates(offer.RosterCount)
+	first.RosterCount = rosterCount
+	if minimum := first.ComputeMinimumUpdates(rosterCount); first.Run == offer.Run && minimum > previousMinimum && minimum <= offer.ComputeMinimumUpdates(rosterCount) {
 		return writeFirstRun(a.directory, *first)
 	}
 	return nil
@@ -73,13 +86,16 @@ func inferFirstRun(directory string, run *runState, view client.View) *firstRun 
 		return nil
 	}
 	subject, _ := readSubject(directory, run) // Without the file, no later run has the same subject.
-	first := &firstRun{runSubject: subject, Disclosure: protocol.GetDefaultRunSettings().GetDisclosure(run.ID, 0)}
-	if view.Run == run.ID && view.Offer != nil {
-		first.Disclosure = *view.Offer
-	} else if run.Task != nil {
-		first.Disclosure = run.Task.Descriptor.GetDisclosure()
+	var disclosures []protocol.Disclosure
+	if view.Run == run.ID {
+		disclosures = listDisclosures(view)
 	}
-	return first
+	if disclosures == nil && run.Task != nil {
+		disclosures = append(disclosures, run.Task.Descriptor.GetDisclosure())
+	} else if disclosures == nil {
+		disclosures = append(disclosures, protocol.GetDefaultRunSettings().GetDisclosure(run.ID, 0))
+	}
+	return &firstRun{runSubject: subject, Disclosure: findWeakest(disclosures)}
 }
 
 // restoreFirstRun precedes the entry into a later run, which deletes what inferFirstRun needs.

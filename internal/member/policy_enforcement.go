@@ -134,7 +134,7 @@ func (a *agent) admitTrainer(view *timedView) (*PolicyRefusal, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nil, a.recordFirstRun(subject, disclosures[0])
+	return nil, a.recordFirstRun(subject, findWeakest(disclosures))
 }
 
 // watchPolicy publishes each change of the policy's decision until ctx ends.

@@ -92,6 +92,27 @@ func TestOpenRoundIsCheckedBesideTheSettings(t *testing.T) {
 	require.Len(t, check.listViolations(runSubject{}, listDisclosures(view)), 2)
 }
 
+func TestFirstRunRisesOnlyWithItsOwnMinimum(t *testing.T) {
+	a, settings := &agent{directory: t.TempDir()}, protocol.GetDefaultRunSettings()
+	recordMinimum := func(disclosures ...protocol.Disclosure) int {
+		require.NoError(t, a.recordFirstRun(runSubject{}, findWeakest(disclosures)))
+		first, err := readFirstRun(a.directory)
+		require.NoError(t, err)
+		require.Empty(t, policyCheck{firstRun: first}.listViolations(runSubject{}, disclosures))
+		return first.ComputeMinimumUpdates(protocol.MaximumMemberCount)
+	}
+	require.Equal(t, 4, recordMinimum(settings.GetDisclosure(protocol.RunID{1}, 1)))
+	require.Equal(t, 12, recordMinimum(settings.GetDisclosure(protocol.RunID{1}, 40)))
+	require.Equal(t, 12, recordMinimum(settings.GetDisclosure(protocol.RunID{1}, 20)))
+	require.Equal(t, 12, recordMinimum(settings.GetDisclosure(protocol.RunID{2}, 400)))
+	settings.MinimumUpdates = 12
+	require.Equal(t, 12, recordMinimum(settings.GetDisclosure(protocol.RunID{1}, 400)))
+
+	a.directory = t.TempDir()
+	openRound := protocol.Descriptor{RosterCount: 40, MinimumUpdates: 3, HasUnequalWeights: true}
+	require.Equal(t, 3, recordMinimum(settings.GetDisclosure(protocol.RunID{1}, 40), openRound.GetDisclosure()))
+}
+
 func TestSubjectIsReadAsTheTrainerReadsIt(t *testing.T) {
 	subject, err := parseSubject([]byte(`{"adapter_config": {"base_model_name_or_path": "used", "BASE_MODEL_NAME_OR_PATH": "ignored"},
 		"Adapter_Config": {"base_model_name_or_path": "ignored"}, "trainer": {"objective": null}}`))
