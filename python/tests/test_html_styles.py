@@ -196,6 +196,7 @@ REMOTE_LINK = "<link rel=stylesheet href=https://example.invalid/a.css>"
         ("<script type=text/rocketscript>x</script>", ["script"]),
         ("<svg><script>x</script></svg>", ["script"]),
         ("<body ONLOAD=x>", ["script"]),
+        ("<noscript><style>.hidden{display:none}</style></noscript>", ["script"]),
         ("<img src=a.png onerror=x>", ["script"]),
         ("<iframe srcdoc='<script>x</script>'></iframe>", ["script"]),
         ("<iframe src=' JavaScript:x'></iframe>", ["script"]),

@@ -88,6 +88,11 @@ def test_single_struck_character_is_doubtful(character, strike):
     assert [(doubt.reason, character in doubt.passage) for doubt in doubts] == [("ink", True)]
 
 
+def test_x_that_is_struck_with_x_is_doubtful():
+    operators = draw_lines("Exhibit") + 2 * draw_lines("X", left=108)
+    assert list_doubts(extract_pdf_text(create_pdf(operators))) == [("ink", "Exhibit X")]
+
+
 @pytest.mark.parametrize(
     "operators",
     [
@@ -173,6 +178,12 @@ def test_strike_of_characters_from_libreoffice_is_doubtful(character):
 def test_each_line_of_a_printed_redline_is_doubtful(style):
     extraction = extract_pdf_text(print_redline(style))
     assert list_doubts(extraction) == [("ink", line) for line in extraction.text.splitlines()]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a signature rule also touches the top of the letters")
+def test_word_whose_strike_runs_along_its_top_is_doubtful():
+    markup = '<body style="font:16px Arial">Rent <s><span style="font-size:48px">SECRET</span></s> due'
+    assert extract_pdf_text(print_with_chromium(markup)).doubts
 
 
 def test_comma_under_a_thick_wave_is_doubtful():

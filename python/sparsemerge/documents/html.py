@@ -34,10 +34,12 @@ HIDDEN_ELEMENTS = (
     " | //option[not(@selected)][preceding-sibling::option or not(parent::select) or ../option/@selected]"
     " | //*[starts-with(@class, 'msocom') or contains(@style, 'mso-element:comment')]"
 )
-# Scripts other than JSON data, and the handlers that need no action of the reader.
+# Scripts other than JSON data, handlers that need no action of the reader, and styles that depend on scripting.
+NOSCRIPT_SHEETS = "//noscript//style | //noscript//link"
 SCRIPTS = lxml.etree.XPath(
-    "//script[not(contains(@type, 'json'))] | //@srcdoc | //@src[starts-with(translate(., 'JAVSCRIPT ', 'javscript'), "
-    "'javascript:')] | //@*[starts-with(name(), 'on')][not(contains(name(), 'click') or contains(name(), 'mouse'))]"
+    "//@src[starts-with(translate(., 'JAVSCRIPT ', 'javscript'), 'javascript:')]"
+    " | //@*[starts-with(name(), 'on')][not(contains(name(), 'click') or contains(name(), 'mouse'))]"
+    f" | //script[not(contains(@type, 'json'))] | //@srcdoc | {NOSCRIPT_SHEETS}"
 )
 # A page can hide itself until its script has run, as a protection against framing does.
 REVEALING_STYLE = ";visibility:visible!important;opacity:1!important;display:block!important"
@@ -62,7 +64,7 @@ def extract_html_text(markup: str, path: Path | None = None) -> Extraction:
     has_scripts = bool(SCRIPTS(root))
     for element in root.xpath("/html | /html/body") if has_scripts else ():
         element.set("style", element.get("style", "") + REVEALING_STYLE)
-    remove_elements(root, root.xpath("//noscript//style | //noscript//link"))  # A browser with scripts ignores them.
+    remove_elements(root, root.xpath(NOSCRIPT_SHEETS))  # A browser with scripts ignores them.
     lxml.etree.strip_elements(root, "script", "title", "meta", "base", with_tail=False)
     hidden_count = sum(map(_remove_element, root.xpath(HIDDEN_ELEMENTS)))
     sheets = [link.get("href") for link in list_style_links(root, is_remote=True) if link.get("media") != "print"]

@@ -32,6 +32,9 @@ def select_crossed_glyphs(page: PdfPage, objects: PageObjects, text: PageText, i
     bands[sizes > 0, 1::2] = (baselines[:, None] + sizes[:, None] * BAND_ELEVATIONS)[sizes > 0]
     is_tested = is_visible & ~numpy.isin(text.codes[text.glyph_indices], BLANK_CODES) & numpy.isfinite(bands).all(1)
     is_crossed = _select_overprinted_glyphs(text, bands, is_visible)
+    if (is_x := text.codes[text.glyph_indices] == ord("X")).any():  # PDFium drops an X that is printed on an X.
+        is_repeated = numpy.append((objects.boxes[1:] == objects.boxes[:-1]).all(axis=1), False)
+        is_crossed |= is_x & is_repeated[objects.find_owners(text)]
     if is_tested.any() and (not objects.is_text.all() or raw.FPDFPage_GetAnnotCount(page)):
         call_for_each(raw.FPDFPageObj_SetIsActive, objects.handles, (~objects.is_text).tolist())
         is_crossed[is_tested] |= _select_uneven_areas(page, bands[is_tested], text.direction)

@@ -50,9 +50,9 @@ def check_quarantine(contract: "Contract", approved_keys: frozenset[str]) -> Pro
 
 def describe_quarantine(file_count: int, data_paths: Iterable[Path], member_directory: Path) -> str:
     """Returns a sentence with the command that lists the quarantined files."""
-    flags = [*(f"--data={path}" for path in data_paths), f"--directory={member_directory}"]
-    command = shlex.join(["sparsemerge-review", "list", *flags])
-    return f"{file_count} quarantined files are not trained on until you approve them; review them with `{command}`"
+    flags = [f"--directory={member_directory}"] * (member_directory / "member.toml").exists()
+    command = shlex.join(["sparsemerge-review", "list", *(f"--data={path}" for path in data_paths), *flags])
+    return f"{file_count} quarantined files need approval; review them with `{command}` and any --exclude flags"
 
 
 def load_approved_keys(member_directory: Path) -> frozenset[str]:
