@@ -44,7 +44,11 @@ func (c *coordinator) handleCandidate(call *apiCall) (any, error) {
 	}
 	var candidate protocol.Candidate
 	err = c.machine.readRun(id, func(run *round.Run) error {
-		if version, isMissing := run.GetComparison().FindMissingVersion(call.member, run.Ending != ""); isMissing && !run.HasResult() {
+		var finalVersion *uint32
+		if run.Ending == protocol.RunFinished {
+			finalVersion = new(run.GetVersion())
+		}
+		if version, isMissing := run.GetComparison().FindMissingVersion(call.member, finalVersion); isMissing && !run.HasResult() {
 			candidate.Version = &version
 		}
 		return nil

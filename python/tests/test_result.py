@@ -1,10 +1,12 @@
 """The result of a run whose last round damages the model, against a real agent and a real cluster."""
 
+import dataclasses
 import itertools
 import json
 import math
 import time
 
+import numpy
 import pytest
 import torch
 from consortium import wait_until
@@ -89,6 +91,42 @@ def test_member_that_starts_after_the_run_evaluates_its_start(consortium, base_d
 
     assert (list(member.losses), member.result_version) == ([2, 0], expected_version)
     assert compute_loss(model) == pytest.approx(member.losses[expected_version], abs=1e-5)
+
+
+def test_waiting_member_gets_a_result_that_is_decided_later(consortium, base_directory):
+    model = create_model(base_directory)
+    member_directory = start_run(consortium, model, base_directory, rounds=2)
+    with sparsemerge.Member(member_directory) as member:
+        train_rounds(member, model, None)
+        assert member.result_version is None
+        for version, loss in ((0, 3), (2, 2)):
+            AgentClient(member_directory).report_evaluation(
+                dataclasses.replace(member.final_task, version=version), loss, 3
+            )
+        member.wait_for_next_run()
+        train_rounds(member, model, None)
+    assert member.result_version == 2
+
+
+def test_member_evaluates_the_last_version_of_an_extension_that_it_has_missed(consortium, base_directory):
+    model = create_model(base_directory)
+    member_directory = start_run(consortium, model, base_directory, rounds=1)
+    client = AgentClient(member_directory)
+
+    def evaluate():
+        if list(member.losses) == [0]:  # Version 1 is the last, until another trainer completes an extension.
+            consortium.run_command("run", "update", "--rounds=2")
+            task = member.get_connection().wait_for_task(None)
+            numpy.full(client.get_vector("version", task.run_id, 1, bool).values.size, 1e-3, "f").tofile(
+                task.result_path
+            )
+            client.submit_delta(task, 1)
+            wait_until(lambda: consortium.get_run()["state"] == "finished")
+        return 3.0 - len(member.losses)
+
+    with sparsemerge.Member(member_directory) as member:
+        train_rounds(member, model, evaluate)
+    assert (list(member.losses), member.result_version) == ([0, 1, 2], 2)
 
 
 def test_member_that_lacks_the_start_evaluates_it_during_the_run(consortium, base_directory):

@@ -166,7 +166,7 @@ func TestLossesOnDifferentSamplesAreNeverCompared(t *testing.T) {
 		e.publishVersion(false)
 		e.reportLoss(1, 41, lastLoss, 4)
 		for _, earlier := range []protocol.Evaluation{{Version: 40, Loss: 3.8}, {Version: 0, Loss: 4}} {
-			version, isMissing := e.run.GetComparison().FindMissingVersion(1, true)
+			version, isMissing := e.run.GetComparison().FindMissingVersion(1, new(uint32(41)))
 			require.True(t, isMissing)
 			require.Equal(t, earlier.Version, version)
 			_, err := e.run.PlanDownload(version, nil)

@@ -33,7 +33,7 @@ func (e Evaluation) ValidateFields() error {
 	return nil
 }
 
-// Candidate names an earlier version that a member must evaluate before its other evaluations count.
+// Candidate names a version that a member must evaluate in order to vote.
 type Candidate struct {
 	// Version is nil if the cluster needs none.
 	Version *uint32 `json:"version,omitempty"`

@@ -116,20 +116,24 @@ func (c Comparison) HasVoted(member, lastVersion uint32) bool {
 	return c.castVote(c.Reports[member], lastVersion, getResultTolerance) != voteMissing
 }
 
-// FindMissingVersion returns the best version or the start if member needs a score of it in order to vote. Until the run
-// isFinished, a download is worthwhile only while the voters that have such a score are no majority.
-func (c Comparison) FindMissingVersion(member uint32, isFinished bool) (version uint32, isMissing bool) {
+// FindMissingVersion returns a version of which member needs a score in order to vote. finalVersion is nil until the run
+// has finished. Before that, a download is worthwhile only while the voters that have such a score are no majority.
+func (c Comparison) FindMissingVersion(member uint32, finalVersion *uint32) (version uint32, isMissing bool) {
 	own := c.Reports[member]
 	if own.Scores == nil || !c.hasRelevantLoss(own) {
 		return 0, false
 	}
 	for _, version := range []uint32{c.BestVersion, c.StartVersion} {
 		hasScore := func(report Report) bool { _, isFound := report.findReference(version); return isFound }
-		if !hasScore(own) && (isFinished || !c.isMajority(hasScore)) {
+		if !hasScore(own) && (finalVersion != nil || !c.isMajority(hasScore)) {
 			return version, true
 		}
 	}
-	return 0, false
+	if finalVersion == nil {
+		return 0, false
+	}
+	_, hasScore := own.Scores[*finalVersion] // The run can be extended and finish again during one evaluation.
+	return *finalVersion, !hasScore
 }
 
 // FindWarning returns nil unless the newest score of most voters is clearly worse than that of the best version.

@@ -91,7 +91,7 @@ func TestDamageBeforeTheFirstEvaluationOfMostMembersIsNotSelected(t *testing.T) 
 	_, isSelected := c.SelectBestVersion([]uint32{0, 8, 9})
 	require.False(t, isSelected)
 	requireResult(t, -1, c)
-	version, isMissing := c.FindMissingVersion(4, true)
+	version, isMissing := c.FindMissingVersion(4, new(uint32(9)))
 	require.True(t, isMissing)
 	c.addScore(4, version, Score{Loss: 2.1})
 	requireResult(t, 0, c)
@@ -100,14 +100,14 @@ func TestDamageBeforeTheFirstEvaluationOfMostMembersIsNotSelected(t *testing.T) 
 func TestMissingVersionsAreRequestedDuringARunOnlyIfMostVotersLackThem(t *testing.T) {
 	complete, late := losses{0: 2.5, 5: 2.2}, losses{8: 2.1}
 	c := createComparison(5, []losses{late, nil}, repeatMember(3, complete))
-	_, isMissing := c.FindMissingVersion(0, false)
+	_, isMissing := c.FindMissingVersion(0, nil)
 	require.False(t, isMissing)
-	_, isMissing = c.FindMissingVersion(1, true)
+	_, isMissing = c.FindMissingVersion(1, new(uint32(9)))
 	require.False(t, isMissing, "a member without a report does not evaluate")
 
 	c = createComparison(5, repeatMember(3, late), repeatMember(2, complete))
 	var requested []uint32
-	for version, isMissing := c.FindMissingVersion(0, false); isMissing; version, isMissing = c.FindMissingVersion(0, false) {
+	for version, isMissing := c.FindMissingVersion(0, nil); isMissing; version, isMissing = c.FindMissingVersion(0, nil) {
 		requested = append(requested, version)
 		c.addScore(0, version, Score{Loss: 2.3})
 	}

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import logging
 import time
 from collections.abc import Callable
@@ -21,6 +22,8 @@ from sparsemerge.training.processes import run_on_main
 logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
+
+UNDECIDED_POLL_SECONDS = 10
 
 
 class ContractMonitor(Protocol):
@@ -48,6 +51,7 @@ class SharedAgent:
         self._hold = UpdateHold(member_directory)
         self.monitor: ContractMonitor | None = None
         self._final_reports: list[Callable[[], None]] = []
+        self._is_undecided = False
         run_on_main(self._open_connection)
 
     def close(self) -> None:
@@ -85,9 +89,10 @@ class SharedAgent:
 
     def wait_for_result(self, run_id: str, last_if_undecided: bool = False) -> dict[str, Any]:
         """Returns the agent's description of the version that a finished run delivers."""
-        return run_on_main(
-            lambda: self.request_after_reports(lambda: self._client.get_result(run_id, last_if_undecided))
-        )
+        send_request = functools.partial(self._client.get_result, run_id, last_if_undecided)
+        result = run_on_main(lambda: self.request_after_reports(send_request))
+        self._is_undecided = bool(result.get("is_undecided"))
+        return result
 
     def request_after_reports(self, send_request: Callable[[], Result]) -> Result:
         """Precedes each attempt by the finished run's losses, which a restarted agent has lost and a hold cancels.
@@ -103,15 +108,17 @@ class SharedAgent:
         return self._repeat_request(send_requests)
 
     def wait_for_next_run(self, final_task: Task) -> None:
-        """Waits until `final_task` is not the last task any more."""
+        """Waits until `final_task` is not the last task any more, or its undecided result has been decided."""
         self.announce_preparation()
-        while True:
+        for second in itertools.count(1):
             status = self.get_status()
             if status["member_state"] == "revoked":
                 raise RevokedError
             # A recreated state has no run at first. An extension may have begun and ended during an outage.
             is_replaced = status.get("run_id", final_task.run_id) != final_task.run_id
             if is_replaced or status["version"] > final_task.version or status["run_state"] not in ("finished", ""):
+                return
+            if second % UNDECIDED_POLL_SECONDS == 0 and self._is_undecided and self._is_result_decided(final_task):
                 return
             time.sleep(1)
 
@@ -159,6 +166,15 @@ class SharedAgent:
         """Takes the member out of the roster of the run's later rounds."""
         with contextlib.suppress(ObsoleteTaskError):
             run_on_main(lambda: self._repeat_request(lambda: self._client.withdraw_from_run(run_id, reason)))
+
+    def _is_result_decided(self, final_task: Task) -> bool:
+        send_request = functools.partial(self._client.get_adapter, final_task.run_id, final_task.version)
+        try:
+            return not run_on_main(lambda: self._repeat_request(send_request)).get("is_undecided")
+        except ObsoleteTaskError:  # The run was extended or restored, which the status shows.
+            return False
+        finally:
+            self.announce_preparation()  # The request has made the trainer idle.
 
     def _open_connection(self) -> None:
         self._connection = AgentConnection(self._client.member_directory)
