@@ -144,7 +144,7 @@ func (c *Evaluate) computeDecision(s *State, _ *Command) (decision, error) {
 	}
 	return newEffect(func(auditor) {
 		e.AddScore(c.Member, score)
-		if run.Ending == "" { // The contacts of a finished run are not recorded.
+		if !e.Voters[c.Member] && run.Ending == "" { // The contacts of a finished run are not recorded.
 			s.addVoters(run)
 		}
 		// The other voters may be about to report too. Each can renew the wait for an undecided result only once.

@@ -77,17 +77,17 @@ func getResultTolerance(report Report, reference uint32) float64 {
 	return min(resultTolerance*report.BaseLoss, improvementTolerance*max(0, report.BaseLoss-report.Scores[reference].Loss))
 }
 
-func (c Comparison) countReports(isMatch func(Report) bool) (count int) {
+// isMajority stops as soon as the answer is known, because the leader tests every open version after each burst of reports.
+func (c Comparison) isMajority(isMatch func(Report) bool) bool {
+	mismatchCount := 0
 	for _, report := range c.Reports {
-		if isMatch(report) {
-			count++
+		if !isMatch(report) {
+			if mismatchCount++; 2*mismatchCount >= len(c.Reports) {
+				return false
+			}
 		}
 	}
-	return count
-}
-
-func (c Comparison) isMajority(isMatch func(Report) bool) bool {
-	return 2*c.countReports(isMatch) > len(c.Reports)
+	return len(c.Reports) > 0
 }
 
 // SelectBestVersion takes candidates in ascending order, and makes each the best if most voters find it no worse than
@@ -104,11 +104,14 @@ func (c Comparison) SelectBestVersion(candidates []uint32) (bestVersion uint32, 
 // SelectResult returns lastVersion if most voters accept it, and BestVersion if at least half reject it. The two exclude
 // each other, and one holds once every voter has voted.
 func (c Comparison) SelectResult(lastVersion uint32) (version uint32, isDecided bool) {
-	if c.isMajority(func(report Report) bool { return c.castVote(report, lastVersion, getResultTolerance) == voteAccept }) {
+	counts := map[vote]int{}
+	for _, report := range c.Reports {
+		counts[c.castVote(report, lastVersion, getResultTolerance)]++
+	}
+	if 2*counts[voteAccept] > len(c.Reports) {
 		return lastVersion, true
 	}
-	rejectionCount := c.countReports(func(report Report) bool { return c.castVote(report, lastVersion, getResultTolerance) == voteReject })
-	return c.BestVersion, rejectionCount > 0 && 2*rejectionCount >= len(c.Reports)
+	return c.BestVersion, counts[voteReject] > 0 && 2*counts[voteReject] >= len(c.Reports)
 }
 
 // HasVoted reports whether member has accepted or rejected lastVersion.

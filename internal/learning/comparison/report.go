@@ -31,6 +31,9 @@ func (r Report) MatchesSample(evaluation protocol.Evaluation) bool {
 
 // findReference returns the newest version up to limit that has a score. Slow members skip versions.
 func (r Report) findReference(limit uint32) (reference uint32, isFound bool) {
+	if _, isFound := r.Scores[limit]; isFound {
+		return limit, true
+	}
 	for version := range r.Scores {
 		if version <= limit && version >= reference {
 			reference, isFound = version, true
@@ -41,7 +44,8 @@ func (r Report) findReference(limit uint32) (reference uint32, isFound bool) {
 
 // listNewestVersions returns the newest count versions that have a score, or all if there are fewer.
 func (r Report) listNewestVersions(count int) []uint32 {
-	versions := slices.Sorted(maps.Keys(r.Scores))
+	versions := slices.AppendSeq(make([]uint32, 0, len(r.Scores)), maps.Keys(r.Scores))
+	slices.Sort(versions)
 	return versions[max(0, len(versions)-count):]
 }
 
