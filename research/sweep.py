@@ -28,7 +28,8 @@ def run_case(case: Case, data_directory: Path, simulator_flags: list[str]) -> di
     command = [sys.executable, "-m", "sparsemerge.commands.simulate", "--json"]
     if arm != "sparse":
         command += ["--baseline-only", f"--evaluation-interval={sys.maxsize}"]
-    command += [*(f"--{flag}" for flag in case.list_all_flags()), f"--data={data_directory / case.get_value('data')}"]
+    command += [f"--{flag}" for flag in case.list_all_flags() if not flag.startswith("data=")]  # Each would be read.
+    command += [f"--data={data_directory / case.get_value('data')}"]
     start_time = time.monotonic()
     report = json.loads(subprocess.check_output([*command, *simulator_flags], stdin=subprocess.DEVNULL))
     numbers = {

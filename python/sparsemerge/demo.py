@@ -3,6 +3,7 @@
 import argparse
 import shutil
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -29,10 +30,11 @@ LOSS_TOLERANCE = 0.01
 MARKER_NAME = ".sparsemerge-demo"
 
 
-def prepare_output_directory(directory: Path, data_path: Path | None) -> None:
+def prepare_output_directory(directory: Path, data_paths: Sequence[Path]) -> None:
     """Empties the directory if an earlier demo wrote it."""
-    if data_path and data_path.resolve().is_relative_to(directory.resolve()):
-        raise SparsemergeError(f"--data {data_path} is inside {directory}, which the demo replaces; move the data")
+    for data_path in data_paths:
+        if data_path.resolve().is_relative_to(directory.resolve()):
+            raise SparsemergeError(f"--data {data_path} is inside {directory}, which the demo replaces; move the data")
     if (directory / MARKER_NAME).exists():
         shutil.rmtree(directory)
     elif directory.exists() and any(directory.iterdir()):
@@ -71,7 +73,14 @@ def run_demo() -> None:
     """Runs the demo that the command line describes."""
     parser = argparse.ArgumentParser(prog="python -m sparsemerge.demo", description=__doc__)
     parser.add_argument("--output", type=Path, default=Path("demo-output"), help="directory for the results")
-    parser.add_argument("--data", type=Path, help="your contracts (default: generated samples)")
+    parser.add_argument(
+        "--data",
+        type=Path,
+        action="extend",
+        nargs="+",
+        default=[],
+        help="your contracts; may be repeated (default: generated samples)",
+    )
     parser.add_argument("--base-model", default=SimulationOptions.base_model, help="model name or directory")
     parser.add_argument("--rounds", type=parse_positive_integer, default=ROUND_COUNT, help="round count")
     arguments = parser.parse_args()

@@ -70,6 +70,12 @@ def test_new_contracts_and_drafts_do_not_change_the_set():
     assert len(training) == 500 + 120 - 2 * len(expected)
 
 
+@pytest.mark.parametrize("start", range(0, 40, 5))
+def test_five_contracts_suffice_for_a_set(start):
+    replace_contracts(TEXTS[start : start + 5])
+    assert all(scan_sides())
+
+
 def test_set_is_bounded(monkeypatch):
     monkeypatch.setattr(evaluation_set, "PASSAGE_COUNT", 3)
     replace_contracts(FORM_TEXTS[::30] + TEXTS)
@@ -141,11 +147,11 @@ def test_new_record_of_a_contract_in_the_set_is_not_trained_on():
 
 
 def test_small_corpus_gets_a_set_from_later_contracts_but_not_from_drafts_of_trained_ones():
-    replace_contracts(TEXTS)
-    trained = [TEXTS[index] for index in scan_sides()[0]]
-    DATABASE_PATH.unlink()
-    replace_contracts(trained)
-    assert not scan_sides()[1]
+    trained = []
+    for count in range(4, 120, 4):
+        replace_contracts(TEXTS[count - 4 : count])
+        _, evaluation = scan_sides()
+        trained += [TEXTS[index] for index in range(count - 4, count) if index not in evaluation]
     replace_contracts(trained[:50] + [f"{text} signed" for text in trained])
     assert not scan_sides()[1]
     replace_contracts(trained + [f"{index} {generate_text(index)}" for index in range(120, 240)])
@@ -228,6 +234,6 @@ def test_corpus_of_release_0_5_0_is_read_again_and_keeps_its_sides(has_other_tex
 def test_set_survives_the_loss_of_the_key():
     replace_contracts(TEXTS)
     expected = scan_sides()
-    Path("member/fingerprints.v1.key").unlink()
+    Path("member/covered-files.key").unlink()
     replace_contracts(TEXTS + [f"{text} signed" for text in TEXTS])
     assert scan_sides() == expected

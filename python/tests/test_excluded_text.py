@@ -102,6 +102,20 @@ def test_common_text_excludes_only_the_copies_and_drafts(contract_count, own_wor
     assert PROBLEMS_PATH.read_text().count("has text of") == 40
 
 
+def test_excluded_phrase_does_not_exclude_the_contracts_that_have_it():
+    write_text("data/Litigation/notice.txt", phrase := generate_text("phrase", 18))
+    texts = [f"{generate_text(index, 100)} {phrase} {generate_text(-index, 100)}" for index in range(1, 60)]
+    write_records("data/a.jsonl", [{"text": text} for text in [*texts, phrase]])
+    assert scan_texts("Litigation") == PUBLIC | set(texts)
+
+
+def test_one_shared_phrase_is_no_overlap():
+    write_text("data/Litigation/note.txt", note := generate_text("note", 12))
+    write_text("data/b.txt", text := f"{generate_text(0, 100)} {note}")
+    write_text("data/c.txt", note.upper())
+    assert scan_texts("Litigation") == PUBLIC | {text}
+
+
 def test_later_contracts_do_not_make_excluded_text_common():
     write_text("data/Litigation/a.txt", SECRET)
     scan_texts("Litigation")
@@ -197,7 +211,7 @@ def test_repeated_data_flag_reads_each_directory_once(capfd):
 def test_lost_key_stops_the_scan():
     write_text("data/Litigation/a.txt", SECRET)
     scan_texts("Litigation")
-    content = (path := Path("member/fingerprints.v1.key")).read_bytes()
+    content = (path := Path("member/covered-files.key")).read_bytes()
     path.unlink()
     for _ in range(2):
         with pytest.raises(SparsemergeError, match="key was lost or damaged"):
@@ -307,4 +321,4 @@ def test_no_sequence_of_moves_copies_edits_and_crashes_trains_on_excluded_text(s
             history.append("loss of the corpus")
             Path("member/corpus.sqlite").unlink()
         assert scan_texts() == PUBLIC | set(public_texts.values()), history
-        assert b"secret1" not in Path("member/corpus.sqlite").read_bytes().lower(), history
+        assert not any(b"secret1" in path.read_bytes().lower() for path in Path("member").iterdir()), history

@@ -15,6 +15,7 @@ import torch
 from consortium import TIMEOUT_SECONDS
 from transformers import AutoTokenizer
 
+from sparsemerge.commands.simulate import create_parser
 from sparsemerge.documents.sample_contracts import generate_contracts
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.simulation.attacks import apply_attack
@@ -186,11 +187,21 @@ def test_cached_dataset_follows_its_file(base_directory, tmp_path):
     tokenizer, path = AutoTokenizer.from_pretrained(base_directory), tmp_path / "contracts.jsonl"
     for contract_count, expected_file_count in ((20, 1), (20, 1), (21, 2)):
         path.write_text("".join(json.dumps({"text": item.text}) + "\n" for item in generate_contracts(contract_count)))
-        options = SimulationOptions(data=path, cache_directory=tmp_path / "cache")
+        options = SimulationOptions(data=[path], cache_directory=tmp_path / "cache")
         expected = load_dataset(path, tokenizer, options.sequence_length, options.evaluation_tokens, has_labels=False)
         actual = load_cached_dataset(options, tokenizer)
         np.testing.assert_equal(dataclasses.asdict(actual), dataclasses.asdict(expected))
         assert len(list(options.cache_directory.iterdir())) == expected_file_count
+
+
+def test_repeated_data_flag_reads_each_file(base_directory, tmp_path):
+    lines = [json.dumps({"text": item.text}) + "\n" for item in generate_contracts(30)]
+    for name, part in {"a": lines[:15], "b": lines[15:], "all": lines}.items():
+        (tmp_path / f"{name}.jsonl").write_text("".join(part))
+    tokenizer = AutoTokenizer.from_pretrained(base_directory)
+    roots = create_parser().parse_args([f"--data={tmp_path}/{name}.jsonl" for name in "ab"]).data
+    actual, expected = (load_dataset(data, tokenizer, 32, 1000, False) for data in (roots, tmp_path / "all.jsonl"))
+    np.testing.assert_equal(dataclasses.asdict(actual), dataclasses.asdict(expected))
 
 
 def test_slow_large_members_only_reorders_the_speeds():

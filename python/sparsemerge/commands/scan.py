@@ -167,6 +167,8 @@ def report_scan(corpus: Corpus, roots: Roots, problems_path: Path | None) -> Non
     if summary.duplicate_count or summary.near_duplicate_count:
         message = "%d duplicates are removed, and %d near-duplicates are grouped with a similar contract"
         logger.info(message, summary.duplicate_count, summary.near_duplicate_count)
+    if dropped_count := corpus.count_dropped_passages():
+        logger.info("%d passages overlap the evaluation set, and are not trained on", dropped_count)
     _check_counts(summary.contract_count, summary.problem_counts, roots, corpus.directory)
 
 

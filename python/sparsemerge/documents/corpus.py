@@ -134,6 +134,12 @@ class Corpus:
         """Returns the number of distinct contracts that were read."""
         return self._database.query_number("SELECT count(*) FROM contracts WHERE objective = ?", objective)
 
+    def count_dropped_passages(self) -> int:
+        """Returns the number of passages that are not trained on because they overlap the evaluation set."""
+        return self._database.query_number(
+            "SELECT count(DISTINCT key) FROM dropped_passages CROSS JOIN samples USING (objective, key)"
+        )
+
     def list_digests(self) -> NDArray[numpy.int64]:
         """Returns the digest of each distinct contract that was read."""
         return numpy.fromiter((row[0] for row in self._database.execute("SELECT digest FROM contracts")), numpy.int64)

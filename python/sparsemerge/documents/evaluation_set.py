@@ -17,14 +17,16 @@ HELD_OUT_PERIOD = 20
 MAXIMUM_UNIT_SIZE = 50
 # Contracts are added only while fewer are present, and then until they have this many passages.
 MINIMUM_CONTRACT_COUNT, PASSAGE_COUNT = 2, 2048
+# Without a present one, the set gets one of this many new units even if HELD_OUT_PERIOD selects none.
+MINIMUM_UNIT_COUNT = 5
 FORMER_FINGERPRINT_COUNT = 128
 # The values of `is_held_out`. The overlapping passages of a contract with OVERLAP are in `dropped_passages`.
 OVERLAP, TRAINING, EVALUATION = -1, 0, 1
-# The representatives of one unit in HELD_OUT_PERIOD, and the drafts of the evaluation set, if they are entirely new.
+# The representatives of one unit in ?2, and the drafts of the evaluation set, if they are entirely new.
 SELECT_CANDIDATES = f"""SELECT group_key FROM contracts WHERE objective = ?1 GROUP BY group_key
     HAVING count(is_held_out) = 0 AND NOT max(digest IN (SELECT digest FROM former_contracts))
         AND (max(id IN (SELECT id FROM temp.successors)) OR group_key IN (
-            SELECT unit FROM contracts WHERE objective = ?1 AND unit % {HELD_OUT_PERIOD} = 0
+            SELECT unit FROM contracts WHERE objective = ?1 AND unit % ?2 = 0
             GROUP BY unit HAVING count(*) <= {MAXIMUM_UNIT_SIZE}))
     ORDER BY group_key"""
 IN_GROUP = "objective = ? AND group_key = ?"
@@ -38,8 +40,8 @@ def split_new_contracts(database: CorpusDatabase, key: bytes) -> None:
             f"UPDATE contracts SET is_held_out = {EVALUATION} WHERE digest IN (SELECT digest FROM evaluation_contracts)"
         )
         query = f"SELECT count(DISTINCT group_key) FROM contracts WHERE objective = ? AND is_held_out = {EVALUATION}"
-        if database.query_number(query, objective) < MINIMUM_CONTRACT_COUNT:
-            _add_contracts(database, objective)
+        if (present_count := database.query_number(query, objective)) < MINIMUM_CONTRACT_COUNT:
+            _add_contracts(database, objective, _list_candidates(database, objective, is_empty=not present_count))
         _drop_overlaps(database, objective, key)
     execute("DELETE FROM former_contracts WHERE digest IN (SELECT digest FROM contracts)")
     query = f"""SELECT 1 FROM samples CROSS JOIN contracts ON id = contract WHERE samples.objective = ?1
@@ -90,39 +92,43 @@ def _limit_groups(database: CorpusDatabase, objective: str, rows: Iterable[tuple
             return
 
 
-def _load_texts(rows: Iterable[tuple[int, int, bytes]]) -> tuple[list[int], list[list[Fingerprints]]]:
-    """Takes rows of a digest, a group key and fingerprints, sorted by group. Returns the digests and the texts."""
-    groups = [list(group) for _, group in itertools.groupby(rows, lambda row: row[1])]
-    return [row[0] for row in itertools.chain(*groups)], [
-        [decode_fingerprints(row[2]) for row in rows] for rows in groups
-    ]
+def _group_rows(rows: Iterable[tuple[int, int, bytes]]) -> list[list[Fingerprints]]:
+    """Takes the digest, the group key and the fingerprints of each contract, sorted by group."""
+    return [[decode_fingerprints(row[2]) for row in group] for _, group in itertools.groupby(rows, lambda row: row[1])]
 
 
 def _load_evaluation_set(database: CorpusDatabase, objective: str) -> tuple[list[int], OverlapIndex]:
     query = "SELECT digest, group_key, content FROM evaluation_contracts WHERE objective = ? ORDER BY group_key"
-    digests, texts = _load_texts(database.execute(query, [objective]))
-    return digests, OverlapIndex(texts)
+    rows = database.execute(query, [objective]).fetchall()
+    return [digest for digest, _, _ in rows], OverlapIndex(_group_rows(rows))
 
 
-def _add_contracts(database: CorpusDatabase, objective: str) -> None:
-    """Adds the candidates that overlap nothing that was trained on."""
+def _list_candidates(database: CorpusDatabase, objective: str, is_empty: bool) -> list[int]:
     execute, (digests, index) = database.execute, _load_evaluation_set(database, objective)
     execute("CREATE TEMP TABLE IF NOT EXISTS successors (id INTEGER PRIMARY KEY)")
     execute("DELETE FROM successors")
-    for contract_id, fingerprints in database.iterate_fingerprints("is_held_out IS NULL") if digests else ():
-        if index.find_overlaps(fingerprints):
-            execute("INSERT INTO successors VALUES (?)", [contract_id])
-    group_keys = list(_limit_groups(database, objective, execute(SELECT_CANDIDATES, [objective]).fetchall()))
-    rows = f"digest, {{}} group_key, content FROM contracts JOIN fingerprints ON contract = id WHERE {IN_GROUP}"
-    _, texts = _load_texts(row for key in group_keys for row in execute(f"SELECT {rows.format('')}", [objective, key]))
-    former = (decode_fingerprints(row[0]) for row in execute("SELECT content FROM former_contracts") if row[0])
-    trained = itertools.chain((item for _, item in database.iterate_fingerprints(f"is_held_out = {TRAINING}")), former)
-    overlaps = set[int]()
-    if texts and (first := next(trained, None)) is not None:
-        (index := OverlapIndex(texts)).remove_common_text((item for _, item in database.iterate_fingerprints()), 0)
-        overlaps.update(owner for item in itertools.chain([first], trained) for owner in index.find_overlaps(item))
-    groups = [(objective, group_key) for position, group_key in enumerate(group_keys) if position not in overlaps]
-    database.executemany(f"INSERT INTO evaluation_contracts SELECT {rows.format('objective,')}", groups)
+    contracts = database.iterate_fingerprints("is_held_out IS NULL") if digests else ()
+    rows = [(contract_id,) for contract_id, fingerprints in contracts if index.find_overlaps(fingerprints)]
+    database.executemany("INSERT INTO successors VALUES (?)", rows)
+    if not (rows := execute(SELECT_CANDIDATES, [objective, HELD_OUT_PERIOD]).fetchall()) and is_empty:
+        rows = execute(SELECT_CANDIDATES, [objective, 1]).fetchall()[MINIMUM_UNIT_COUNT - 1 :][:1]
+    return list(_limit_groups(database, objective, rows))
+
+
+def _add_contracts(database: CorpusDatabase, objective: str, group_keys: list[int]) -> None:
+    """Adds those of the groups that overlap nothing that was trained on."""
+    source, overlaps = f"FROM contracts JOIN fingerprints ON contract = id WHERE {IN_GROUP}", set[int]()
+    groups, query = [(objective, group_key) for group_key in group_keys], f"SELECT digest, group_key, content {source}"
+    former = (row[0] for row in database.execute("SELECT content FROM former_contracts WHERE content IS NOT NULL"))
+    present = (fingerprints for _, fingerprints in database.iterate_fingerprints(f"is_held_out = {TRAINING}"))
+    trained = itertools.chain(present, map(decode_fingerprints, former))
+    if groups and (first := list(itertools.islice(trained, 1))):
+        index = OverlapIndex(_group_rows(row for group in groups for row in database.execute(query, group)))
+        index.remove_common_text((fingerprints for _, fingerprints in database.iterate_fingerprints()), 0)
+        overlaps.update(itertools.chain.from_iterable(map(index.find_overlaps, itertools.chain(first, trained))))
+    groups = [group for position, group in enumerate(groups) if position not in overlaps]
+    query = f"INSERT INTO evaluation_contracts SELECT digest, objective, group_key, content {source}"
+    database.executemany(query, groups)
     database.executemany(f"UPDATE contracts SET is_held_out = {EVALUATION} WHERE {IN_GROUP}", groups)
 
 

@@ -16,7 +16,7 @@ from sparsemerge.durable import replace_file
 WINDOW_LENGTH = 12
 FINGERPRINT_TYPE = numpy.dtype("<i8")
 METADATA_FIELDS = {"role", "weight"}
-KEY_FILE_NAME, KEY_LENGTH = "fingerprints.v1.key", 32
+KEY_FILE_NAME, KEY_LENGTH = "covered-files.key", 32
 
 # The digest of all words, followed by the sampled shingles in the order of the text.
 Fingerprints = NDArray[numpy.int64]

@@ -19,6 +19,8 @@ MAXIMUM_TEXTS_PER_FINGERPRINT = 16
 # A fingerprint is common if the contracts that have it reach a weight of COMMON_RATIO times that of the text's
 # RARE_COUNT rarest fingerprints, within these bounds. Copies of the text raise the weights of all its fingerprints.
 MINIMUM_COMMON_WEIGHT, MAXIMUM_COMMON_WEIGHT, COMMON_RATIO, RARE_COUNT = 16, 500, 6, 2
+# That weight is also at most this multiple of the text's fingerprint count, because a short one can be a mere phrase.
+LENGTH_RATIO = 8
 # The weight of a contract that overlaps no text. Any other has the weight 1, because it can be a draft.
 UNRELATED_WEIGHT = 4
 
@@ -88,7 +90,8 @@ class OverlapIndex:
         sorted_weights = numpy.sort(self._owners.astype(numpy.int64) << 32 | weights[values]) & 0xFFFFFFFF
         counts = numpy.bincount(self._owners, minlength=len(self._texts))
         rare_indices = counts.cumsum() - counts + numpy.minimum(counts, RARE_COUNT) - 1
-        limits = (ratio * sorted_weights[rare_indices[self._owners]]).clip(MINIMUM_COMMON_WEIGHT, MAXIMUM_COMMON_WEIGHT)
+        limits = numpy.minimum(ratio * sorted_weights[rare_indices[self._owners]], LENGTH_RATIO * counts[self._owners])
+        limits = limits.clip(MINIMUM_COMMON_WEIGHT, MAXIMUM_COMMON_WEIGHT)
         self._is_common[values[weights[values] < limits]] = False
         self._own_counts = numpy.bincount(self._owners[~self._is_common[values]], minlength=len(self._texts))
 
@@ -112,6 +115,7 @@ class OverlapIndex:
         entries = numpy.arange(counts.sum()) + (starts - counts.cumsum() + counts).repeat(counts)
         owners, shared_counts = numpy.unique(self._owners[entries], return_counts=True)
         is_overlap = shared_counts - 0.5 >= MINIMUM_OVERLAP * numpy.minimum(self._own_counts[owners], length)
+        is_overlap &= shared_counts >= min(2, length)  # Unrelated texts share single phrases.
         for index in (~is_overlap & (shared_counts >= MINIMUM_QUOTE_COUNT)).nonzero()[0]:
             quoted = positions.repeat(counts)[self._owners[entries] == owners[index]]
             spans = quoted[MINIMUM_QUOTE_COUNT - 1 :] - quoted[: 1 - MINIMUM_QUOTE_COUNT]

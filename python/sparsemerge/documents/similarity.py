@@ -1,5 +1,6 @@
 """Groups the drafts of a contract by MinHash. Sketches are stored, so a change to them needs a new corpus format."""
 
+import functools
 import os
 import re
 import tempfile
@@ -42,16 +43,21 @@ def compute_sketch(text: str) -> bytes:
 
 def hash_shingles(text: str, hash_type: DTypeLike) -> numpy.ndarray:
     """Returns a hash of each sequence of SHINGLE_WORDS words, or of all words of a shorter text."""
-    if not text.isascii():
-        text = " ".join(UNSPACED_CHARACTER.split(unicodedata.normalize("NFKC", PUNCTUATION.sub(" ", text))))
-    words = text.lower().encode().translate(PUNCTUATION_TO_SPACE).split() or [text.encode()]
-    hashes = numpy.fromiter(map(zlib.crc32, words), hash_type, len(words))
-    width = min(SHINGLE_WORDS, len(words))
-    shingles = numpy.zeros(len(words) - width + 1, hash_type)
+    hashes = _hash_words(text).astype(hash_type)
+    width = min(SHINGLE_WORDS, len(hashes))
+    shingles = numpy.zeros(len(hashes) - width + 1, hash_type)
     for offset in range(width):
         shingles = (shingles + hashes[offset : offset + len(shingles)]) * MULTIPLIERS[offset]
         shingles ^= shingles >> 15
     return shingles
+
+
+@functools.lru_cache(maxsize=1)  # The sketch of a text follows its fingerprints.
+def _hash_words(text: str) -> NDArray[numpy.uint32]:
+    if not text.isascii():
+        text = " ".join(UNSPACED_CHARACTER.split(unicodedata.normalize("NFKC", PUNCTUATION.sub(" ", text))))
+    words = text.lower().encode().translate(PUNCTUATION_TO_SPACE).split() or [text.encode()]
+    return numpy.fromiter(map(zlib.crc32, words), numpy.uint32, len(words))
 
 
 def group_sketches(

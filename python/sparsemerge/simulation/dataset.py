@@ -4,12 +4,12 @@ import dataclasses
 import hashlib
 import logging
 from collections import defaultdict
-from pathlib import Path
 
 import numpy as np
 from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.documents.contracts import Contract, Problem, read_contracts
+from sparsemerge.documents.listing import Roots
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.examples import get_prefix
 
@@ -59,7 +59,7 @@ class Dataset:
 
 
 def load_dataset(
-    path: Path,
+    roots: Roots,
     tokenizer: PreTrainedTokenizerBase,
     sequence_length: int,
     evaluation_tokens: int,
@@ -67,7 +67,7 @@ def load_dataset(
     contract_limit: int | None = None,
 ) -> Dataset:
     """Reads, deduplicates, tokenizes and splits the contracts. Records with ids `X#1`, `X#2` belong to contract X."""
-    contracts = _read_unique_contracts(path, contract_limit)
+    contracts = _read_unique_contracts(roots, contract_limit)
     type_indices = {name: index for index, name in enumerate(sorted({records[0].type for records in contracts}))}
     records = [record for contract_records in contracts for record in contract_records]
     positions = np.repeat(
@@ -82,7 +82,7 @@ def load_dataset(
     offsets = examples.positions % TYPE_DISTANCE % SPLIT_PERIOD
     is_validation, is_test = offsets == VALIDATION_OFFSET, offsets == TEST_OFFSET
     if not is_validation.any() or not is_test.any():
-        raise SparsemergeError(f"the contracts in {path} are too short for --sequence-length {sequence_length}")
+        raise SparsemergeError(f"the contracts of --data are too short for --sequence-length {sequence_length}")
     evaluation_count = max(1, evaluation_tokens // sequence_length)
     return Dataset(
         train=examples.select_rows(~is_validation & ~is_test),
@@ -92,13 +92,13 @@ def load_dataset(
     )
 
 
-def _read_unique_contracts(path: Path, contract_limit: int | None) -> list[list[Contract]]:
+def _read_unique_contracts(roots: Roots, contract_limit: int | None) -> list[list[Contract]]:
     """Returns the records of each contract, with the contracts ordered by type and then by a digest of their text."""
     digests: dict[str, bytes] = {}
     seen_digests: set[bytes] = set()
     records: dict[str, list[Contract]] = defaultdict(list)
     problem_count = duplicate_count = 0
-    for item in read_contracts(path):
+    for item in read_contracts(roots):
         if len(records) == contract_limit:
             logger.info("using only the first %d contracts", contract_limit)
             break
@@ -119,7 +119,7 @@ def _read_unique_contracts(path: Path, contract_limit: int | None) -> list[list[
         records[identifier].append(item)
     logger.info("%d contracts; %d duplicates; %d problems", len(records), duplicate_count, problem_count)
     if len(records) < SPLIT_PERIOD:
-        raise SparsemergeError(f"{path} has {len(records)} distinct contracts, expected at least {SPLIT_PERIOD}")
+        raise SparsemergeError(f"--data has {len(records)} distinct contracts, expected at least {SPLIT_PERIOD}")
     return [records[key] for key in sorted(records, key=lambda key: (records[key][0].type, digests[key]))]
 
 

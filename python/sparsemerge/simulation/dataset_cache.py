@@ -9,6 +9,7 @@ import numpy as np
 from safetensors.numpy import load_file, save_file
 from transformers import PreTrainedTokenizerBase
 
+from sparsemerge.documents.listing import list_roots
 from sparsemerge.simulation.dataset import Dataset, Examples, load_dataset
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.training.fingerprints import compute_tokenizer_digest
@@ -24,9 +25,10 @@ def load_cached_dataset(options: SimulationOptions, tokenizer: PreTrainedTokeniz
     parameters = options.sequence_length, options.evaluation_tokens, has_labels, options.contract_limit
     if not options.cache_directory:
         return load_dataset(options.data, tokenizer, *parameters)
-    with options.data.open("rb") as file:
-        digest = hashlib.file_digest(file, "sha256")
-    digest.update(json.dumps([options.data.name, compute_tokenizer_digest(tokenizer, None), parameters]).encode())
+    digest = hashlib.sha256(json.dumps([compute_tokenizer_digest(tokenizer, None), parameters]).encode())
+    for data_path in list_roots(options.data):
+        with data_path.open("rb") as file:
+            digest.update(json.dumps([data_path.name, hashlib.file_digest(file, "sha256").hexdigest()]).encode())
     path = options.cache_directory / f"dataset-v{FORMAT_VERSION}-{digest.hexdigest()}.safetensors"
     if not path.exists():
         _write_dataset(path, load_dataset(options.data, tokenizer, *parameters))

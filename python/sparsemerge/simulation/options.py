@@ -4,6 +4,7 @@ import dataclasses
 from pathlib import Path
 from typing import Any
 
+from sparsemerge.documents.listing import Roots, list_roots
 from sparsemerge.errors import SparsemergeError
 
 ATTACK_NAMES = ("flip", "bounded-flip", "noise", "spike", "wide-spike", "empty", "inflate", "deflate")
@@ -23,7 +24,14 @@ def define_option(default: Any, description: str, minimum: float | None = None, 
 class SimulationOptions:
     """Each field is the `sparsemerge-simulate` flag of the same name."""
 
-    data: Path = define_option(None, "directory of contracts, or JSON Lines file", type=Path, required=True)
+    data: Roots = define_option(
+        None,
+        "directory of contracts, or JSON Lines file; repeatable",
+        type=Path,
+        required=True,
+        action="extend",
+        nargs="+",
+    )
     contract_limit: int | None = define_option(None, "read only this many contracts (default: all)", 1, type=int)
     cache_directory: Path | None = define_option(None, "keeps the tokens of --data here for later runs", type=Path)
     members: int = define_option(20, "member count", 1)
@@ -102,8 +110,8 @@ class SimulationOptions:
             value, minimum = getattr(self, field.name), field.metadata["minimum"]
             if value is not None and minimum is not None and not value >= minimum:
                 raise SparsemergeError(f"--{field.name.replace('_', '-')} is {value}, expected at least {minimum}")
-        if self.cache_directory and not self.data.is_file():
-            raise SparsemergeError(f"--cache-directory needs --data to be one file, but it is {self.data}")
+        if self.cache_directory and (paths := [path for path in list_roots(self.data) if not path.is_file()]):
+            raise SparsemergeError(f"--cache-directory needs each --data to be a file, but one is {paths[0]}")
         if self.hostile >= 0.5:
             raise SparsemergeError(f"--hostile is {self.hostile}, expected less than 0.5")
         if not self.step_seconds and (self.duration_seconds or "diloco-overlap" in (self.baseline or [])):

@@ -3,6 +3,7 @@
 import dataclasses
 import json
 import statistics
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -27,19 +28,23 @@ def get_report_key(baseline_name: str) -> str:
     return baseline_name.replace("-", "_")
 
 
+def _join_names(data: str | Path | Sequence[str | Path]) -> str:
+    return ", ".join(Path(path).name for path in ([data] if isinstance(data, str | Path) else data))
+
+
 def read_baselines(path: Path, options: SimulationOptions) -> dict[str, Any]:
     """Returns the baselines of an earlier report with the same workload."""
     try:
         report = json.loads(path.read_text())
         values = {name: report["options"].get(name, getattr(SimulationOptions, name)) for name in WORKLOAD_OPTIONS}
-        data_name = Path(report["options"]["data"]).name
+        data_name = _join_names(report["options"]["data"])
     except (ValueError, KeyError, TypeError) as error:
         raise SparsemergeError(f"{path} is not the --json output of sparsemerge-simulate: {error!r}") from error
     for name, value in values.items():
         if value != getattr(options, name):
             raise SparsemergeError(f"{path} has {name} {value}, but this run has {getattr(options, name)}")
-    if data_name != options.data.name:
-        raise SparsemergeError(f"{path} has data {data_name}, but this run has {options.data.name}")
+    if data_name != (expected_name := _join_names(options.data)):
+        raise SparsemergeError(f"{path} has data {data_name}, but this run has {expected_name}")
     return {key: report[key] for key in map(get_report_key, BASELINE_NAMES) if key in report}
 
 
