@@ -39,6 +39,16 @@ voters report a rise at every version. One seed. Without false reports, only the
 **A wrong guess** was that 2%, three times in a row, is safe, because it is almost three deviations of a difference. But the best version is selected for
 its low losses, so the honest members' references are lucky ones, and all three comparisons share them.
 
+**A second wrong guess** was that newcomers need no download during a run while most voters have the start and the best version. That majority includes
+the hostile voters. They reject every version, the honest ones with the scores are no majority, and the best version stays where it was.
+The table counts 400 seeded runs with joins, changes of samples, a hostile minority and then damage (`policy/selection_property_test.go`).
+
+| A member without those scores is asked | No pause | Over 16 healthy versions discarded | A damaged version is the best |
+| --- | --- | --- | --- |
+| Only while most voters lack them | 25 | 31 | 6 |
+| Always | 0 | 0 | 0 |
+| **Also once the best version lags by more than 8** | 0 | 0 | 0 |
+
 **Costs.**
 - The run with 400 members, whose loss rose by up to 2%, no longer pauses. It warns at versions 17 to 19, and its result is version 13. The tally paused at 19 and chose 14.
   A missed pause costs training time, but not the result.

@@ -21,6 +21,8 @@ const (
 	publicTolerance = 0.02
 	// pauseScoreCount is the number of a member's consecutive scores that must have risen for a pause.
 	pauseScoreCount = 3
+	// bestVersionLagLimit is the number of versions by which the best may lag before every voter is needed.
+	bestVersionLagLimit = 8
 )
 
 // Comparison is the evidence on one run.
@@ -120,15 +122,17 @@ func (c Comparison) HasVoted(member, lastVersion uint32) bool {
 }
 
 // FindMissingVersion returns a version of which member needs a score in order to vote. finalVersion is nil until the run
-// has finished. Before that, a download is worthwhile only while the voters that have such a score are no majority.
+// has finished. Before that, a download is worthwhile only while the voters that have such a score are no majority, or
+// do not advance the best version: hostile ones among them can reject every version.
 func (c Comparison) FindMissingVersion(member uint32, finalVersion *uint32) (version uint32, isMissing bool) {
 	own := c.Reports[member]
-	if own.Scores == nil || !c.hasRelevantLoss(own) {
+	if len(own.Scores) == 0 || !c.hasRelevantLoss(own) {
 		return 0, false
 	}
+	isVoteNeeded := finalVersion != nil || own.listNewestVersions(1)[0] > c.BestVersion+bestVersionLagLimit
 	for _, version := range []uint32{c.BestVersion, c.StartVersion} {
 		hasScore := func(report Report) bool { _, isFound := report.findReference(version); return isFound }
-		if !hasScore(own) && (finalVersion != nil || !c.isMajority(hasScore)) {
+		if !hasScore(own) && (isVoteNeeded || !c.isMajority(hasScore)) {
 			return version, true
 		}
 	}

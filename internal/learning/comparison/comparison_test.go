@@ -97,13 +97,16 @@ func TestDamageBeforeTheFirstEvaluationOfMostMembersIsNotSelected(t *testing.T) 
 	requireResult(t, 0, c)
 }
 
-func TestMissingVersionsAreRequestedDuringARunOnlyIfMostVotersLackThem(t *testing.T) {
+func TestMissingVersionsAreRequestedDuringARunOnlyIfMostVotersLackThemOrTheBestVersionLags(t *testing.T) {
 	complete, late := losses{0: 2.5, 5: 2.2}, losses{8: 2.1}
 	c := createComparison(5, []losses{late, nil}, repeatMember(3, complete))
 	_, isMissing := c.FindMissingVersion(0, nil)
 	require.False(t, isMissing)
 	_, isMissing = c.FindMissingVersion(1, new(uint32(9)))
 	require.False(t, isMissing, "a member without a report does not evaluate")
+	c.addScore(0, 14, Score{Loss: 2})
+	_, isMissing = c.FindMissingVersion(0, nil)
+	require.True(t, isMissing, "the members that have the scores have accepted none of 9 versions")
 
 	c = createComparison(5, repeatMember(3, late), repeatMember(2, complete))
 	var requested []uint32
