@@ -38,7 +38,9 @@ type kind struct {
 	// mayBlockRounds marks a fault that takes a majority or all members away, so that rounds resume only when it is healed.
 	mayBlockRounds bool
 	needsLoopDisk  bool
-	inject         func(ctx context.Context, i injection) (heal func() error, err error)
+	// isAppended marks a fault that follows the shuffled ones, so that it changes no seed's order or parameters of those.
+	isAppended bool
+	inject     func(ctx context.Context, i injection) (heal func() error, err error)
 }
 
 var (
@@ -49,7 +51,7 @@ var (
 	clusterRoles = []Role{RoleCluster}
 )
 
-// catalog lists every kind of fault. A schedule starts with its first kind and that kind's first role.
+// catalog lists every kind of fault, the appended ones last. A schedule starts with its first kind and that kind's first role.
 var catalog = []kind{
 	{name: "kill", roles: processRoles, isNodeLoss: true, inject: func(_ context.Context, i injection) (func() error, error) {
 		return KillTargets(i.target), nil
@@ -132,7 +134,7 @@ var catalog = []kind{
 	{name: "kill_during_recovery", roles: clusterRoles, mayBlockRounds: true, inject: injectKillDuringRecovery},
 	{name: "power_loss_during_recovery", roles: clusterRoles, mayBlockRounds: true, needsLoopDisk: true, inject: injectPowerLossDuringRecovery},
 	{name: "flapping_links", roles: clusterRoles, inject: injectFlappingLinks},
-	{name: "rotate_signing_key", roles: replicaRoles, inject: injectKeyRotation},
+	{name: "rotate_signing_key", roles: replicaRoles, isAppended: true, inject: injectKeyRotation},
 }
 
 func wrapInfallibleUndo(heal func()) (func() error, error) {

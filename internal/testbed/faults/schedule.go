@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,8 +33,9 @@ func (f fault) String() string { return f.name + "/" + string(f.role) }
 type Schedule struct {
 	testbed *Testbed
 	load    *loadgen.Workload
-	random  *rand.Rand
-	faults  []fault
+	// The appended faults draw from appendedRandom, and all others from random.
+	random, appendedRandom *rand.Rand
+	faults                 []fault
 
 	mutex  sync.Mutex
 	report bench.FaultReport
@@ -41,7 +43,10 @@ type Schedule struct {
 
 // NewSchedule returns the schedule of seed. The seed fixes the faults and their order; the timing varies between runs.
 func NewSchedule(testbed *Testbed, load *loadgen.Workload, seed uint64) *Schedule {
-	s := &Schedule{testbed: testbed, load: load, random: rand.New(rand.NewPCG(seed, 0)), report: bench.FaultReport{Faults: map[string]bench.FaultOutcome{}}}
+	s := &Schedule{
+		testbed: testbed, load: load, random: rand.New(rand.NewPCG(seed, 0)), appendedRandom: rand.New(rand.NewPCG(seed, 1)),
+		report: bench.FaultReport{Faults: map[string]bench.FaultOutcome{}},
+	}
 	if testbed.DiskError != nil {
 		s.report.FaultsUnavailable = fmt.Sprintf("power_loss and full_disk need root on Linux, mkfs.ext4 and a loop device: %v", testbed.DiskError)
 		slog.Warn(s.report.FaultsUnavailable)
@@ -68,7 +73,7 @@ func (s *Schedule) CountFaults() int { return len(s.faults) }
 func (s *Schedule) RunSchedule(ctx context.Context) error {
 	for {
 		// The first fault stays first, so that even the shortest run loses its leader.
-		others := s.faults[1:]
+		others := s.faults[1:slices.IndexFunc(s.faults, func(f fault) bool { return f.isAppended })]
 		s.random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
 		for _, next := range s.faults {
 			if err := s.runFault(ctx, next); err != nil {
@@ -81,8 +86,12 @@ func (s *Schedule) RunSchedule(ctx context.Context) error {
 }
 
 func (s *Schedule) runFault(ctx context.Context, next fault) (err error) {
+	random := s.random
+	if next.isAppended {
+		random = s.appendedRandom
+	}
 	// Each fault has its own generator, so that what one draws does not change the later ones.
-	input := injection{Testbed: s.testbed, load: s.load, random: rand.New(rand.NewPCG(s.random.Uint64(), 0))}
+	input := injection{Testbed: s.testbed, load: s.load, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
 	duration := minimumFaultDuration + time.Duration(input.random.Int64N(int64(maximumFaultDuration-minimumFaultDuration)))
 	if input.leader, err = s.testbed.FindLeader(ctx); err == nil {
 		s.load.WaitForPeak(ctx)
