@@ -1,0 +1,68 @@
+# Quarantine instead of rules that guess
+
+## Problem
+
+Release 0.5.0 decided for each line across PDF text whether it was a strike or a border, compared OCR text with the spaces of its scan, analyzed
+JavaScript, and aligned rendered words with Word's markup. Each rule had files on both sides of it, because a form rule and a strike can have the same
+operators. Five kinds of hidden text were still read without a report, and eleven kinds of visible text were lost.
+
+## Decision
+
+A reader removes only what is certainly hidden. For anything else it keeps the text and returns a doubt, and the file waits for a person. A false doubt
+costs a review and never a leak, so one coarse test replaces each family of rules. The readers and the store of approvals together are about 1,000 lines shorter.
+
+| Question | Options |
+| --- | --- |
+| What does an approved file contribute? | All the text that is read, with the doubtful passages (chosen). Leaving them out would make bulk approval safe, but drops the signer's name or a whole scan, and needs an exact test for each glyph again. Offering both makes the reviewer check two texts. The cost: a PDF redline, from which 0.5.0 removed the struck words, now needs a clean copy. |
+| What is approved? | A digest of the file, its linked files and its text (chosen). With the text alone, a changed script would stay approved. With the file alone, another renderer could add text that nobody saw. |
+| Where does the review get passages? | It reads the files again, through the trainer's exclusions (chosen). Stored passages would have to be deleted whenever an exclusion is added. The corpus only tells it which files to skip. |
+| Is a black box over PDF text a doubt? | No. The text leaves no mark, so it is removed as before. As a doubt, an approval would train on it. 70 of 509 CUAD files have such a report, so quarantining every report would exceed 5%. |
+| Is struck text in a rendered Word file a doubt? | Only if the crossed and hidden letters of the rendering differ from those that the markup omits. Excusing each word that the markup omits somewhere would excuse a covered copy of it. |
+
+## The band
+
+The page is rendered without its text on a transparent background, so that white and pale lines count. A glyph is doubtful if a column of pixels varies within a band above its baseline.
+
+| Top of the band, in font sizes | Quarantined, of 369 agreements |
+| --- | --- |
+| 0.7, the height of capitals | 24 (6.5%), most of them for a signature rule that touches the top of a name |
+| 0.6 | 11 (3.0%) |
+| 0.55 (chosen) | 6 (1.6%) |
+
+The two lower bands also compare the band with one row above and one below, because a thick strike fills it evenly. Chromium draws the strike of a much larger word
+along its top. That looks like the signature rule, and is still read.
+
+## Measurements
+
+A hash of the path split the files in halves; the templates were split by directory. All of CUAD and all HTML were held out. The first run on the held-out files gave the
+counts in [docs/documents.md](../docs/documents.md#accuracy-and-speed), and the later additions under "Wrong guesses" changed none.
+
+| Files | Source |
+| --- | --- |
+| PDF agreements | 726 of `applicaai/kleister-nda` (8 of 357 held-out ones), and 509 of CUAD (10, of which 2 are scans) |
+| Word | `open-agreements/open-agreements` and `nationalarchives/tna-judgments-parser` |
+| HTML | The test pages of `mozilla/readability`, without their linked files; 172 of `sonu-gupta/tosdr-terms-of-service-corpus`; 98 of the judgments parser |
+| Scans | CUAD, and the test files of OCRmyPDF, pdfplumber and Free Law Project's doctor. The one that is read draws visible text on its image. |
+
+The PDF agreements are EDGAR filings printed by a program, and the Word agreements are templates. None has a handwritten signature, so a firm's executed copies will be quarantined more often.
+Of the 8 held-out NDAs, 2 have struck text, 5 the icon of a missing logo behind the word "LOGO", and 1 a colon under a slash (model-labelled).
+
+CPU seconds per file in the reading process, without the renderers. The versions ran alternately three times on a busy machine, with one BLAS thread.
+
+| Files | 0.5.0 | Now |
+| --- | --- | --- |
+| 60 NDAs | 0.131, 0.119, 0.112 | 0.115, 0.099, 0.122 |
+| 15 of CUAD | 1.22, 1.14, 1.12 | 1.02, 0.97, 0.93 |
+| 108 Word templates | 0.017, 0.014, 0.013 | 0.016, 0.014, 0.012 |
+| 40 Word judgments and statutes | 0.170, 0.164, 0.155 | 0.157, 0.164, 0.155 |
+| 12 saved web pages | 0.43, 0.42, 0.42 | 1.20, 1.25, 1.18 |
+
+Web pages are slower because each printed page is now rendered, and one of the 12 takes half of the time.
+
+## Wrong guesses
+
+- We expected the rendering to slow PDF files down. It costs about what the geometric rules did.
+- The first timings were 2.4 s per NDA in both versions. A product with `[1, 1j]` woke OpenBLAS's threads, which then spun. A view of the array takes 0.15 s with the default threads.
+- PDFium drops an `X` that is printed on an `X`, so no test of glyphs sees that strike. The repeated text object shows it.
+- PDFium returns a control code for a hyphen at the end of a line, also for one that strikes a letter.
+- Dropping the styles in `noscript`, as a browser with scripts does, read text that the offline page hides. They are now a doubt.
