@@ -25,6 +25,8 @@ type DeltaRequest struct {
 	Scale float32 `json:"scale,omitempty"`
 	// StepSeconds is the mean time of the steps, or 0 if the member does not report it.
 	StepSeconds float32 `json:"step_seconds,omitempty"`
+	// DataWeight is the factor, at most 1, by which the trainer has multiplied a delta from repeated data. 0 means 1.
+	DataWeight float32 `json:"data_weight,omitempty"`
 	// VersionDivergence is a released field, which is ignored.
 	VersionDivergence float32 `json:"version_divergence,omitempty"`
 }
@@ -101,6 +103,9 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 			return protocol.NewRefusal(protocol.CodeMalformed, "%s is %g, expected at least 0", name, value)
 		}
 	}
+	if request.DataWeight < 0 || request.DataWeight > 1 {
+		return protocol.NewRefusal(protocol.CodeMalformed, "data_weight is %g, expected 0 to 1", request.DataWeight)
+	}
 	a.transitionMutex.Lock()
 	defer a.transitionMutex.Unlock()
 	run := &a.state.Load().Run
@@ -136,6 +141,7 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	}
 	next, plan := *a.state.Load(), task.Descriptor.Plan
 	next.Run.AcceptedSequence, a.stepSeconds = task.Sequence, request.StepSeconds
+	next.Run.DataWeight = request.DataWeight
 	next.Run.AcceptedDelta = &deltaIdentity{Round: request.Round, StepCount: request.StepCount, Scale: request.Scale, Checksum: checksum}
 	next.advanceMark(protocol.StateMark{PrivacySequence: privacySequence})
 	next.AdoptedPrivacyCount = 0 // The ledger has accounted for them.

@@ -66,6 +66,8 @@ type runState struct {
 	IsDecayDue bool `json:"is_decay_due"`
 	// DeltaProgress is the run's progress in the round of the last delta.
 	DeltaProgress float64 `json:"delta_progress,omitzero"`
+	// DataWeight is that of the last DeltaRequest.
+	DataWeight float32 `json:"data_weight,omitzero"`
 
 	// RefusedDisclosures are those of the last view, if the policy refused it.
 	RefusedDisclosures []protocol.Disclosure `json:"refused_disclosures,omitempty"`

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -100,8 +101,8 @@ func (a *agent) createUpdate(run *runState, residual []float32, request *updateR
 	}
 	header := protocol.UpdateHeader{
 		Run: run.ID, Member: run.Member, Round: descriptor.Round, PreviousRound: run.LastSavedRound, Weight: weight,
-		Magnitude: built.Magnitude, Norm: built.Norm,
 	}
+	header.Magnitude, header.Norm = built.EstimateFullStatistics(descriptor.Plan, cmp.Or(run.DataWeight, 1))
 	if descriptor.RoundSeconds > 0 {
 		header.StepSeconds = a.stepSeconds
 	}

@@ -106,43 +106,46 @@ def test_a_change_that_is_not_finite_is_an_error():
         train_round(RateController(PLANNED), 1, 1, step_per_rate=math.nan)
 
 
-@pytest.mark.parametrize(
-    ("round_change", "round_number", "epoch_count", "expected_share"),
-    [
-        (2e-3, 100, 0.9, 1),
-        (2e-3, 100, 5, 0.0016),
-        (2e-3, 100, 20, 0.001),
-        (2e-3, 4, 1000, 1),
-        (2e-3, 8, 1000, 0.0625),
-        (0, 100, 5, 0.0016),
-        (0, 0, 5, 1),
-    ],
-)
-def test_a_change_is_divided_by_the_passes_over_the_data(round_change, round_number, epoch_count, expected_share):
-    change = RandomWalk(0)
-    change.rms = INITIAL_RATE / 2
-    controller = RateController(StepSizes(INITIAL_RATE, DIVERGENCE_LIMIT, round_change, round=round_number))
-    controller.finish_round(change, 1, epoch_count)
-    assert change.rms == pytest.approx(expected_share * INITIAL_RATE / 2)
-
-
-@pytest.mark.parametrize(("epoch_count", "expected_divisor"), [(0.9, 1), (2, 2), (4, 4), (6, 16), (40, 1000)])
-def test_a_classifier_learns_from_its_first_passes(epoch_count, expected_divisor):
-    change = RandomWalk(0)
-    change.rms = INITIAL_RATE / 2
-    RateController(dataclasses.replace(PLANNED, round=200), "SEQ_CLS").finish_round(change, 1, epoch_count)
-    assert change.rms == pytest.approx(INITIAL_RATE / 2 / expected_divisor)
-
-
-def test_later_passes_together_count_less_than_the_first():
-    shares = []
-    for number in range(1, 1001):  # 50 passes of 20 rounds.
+def list_data_weights(epoch_count, roster_count=100, round_count=1000, task_type=None, sizes=PLANNED):
+    """Returns the factor of each round's change, for a member that makes `epoch_count` passes in the run."""
+    controller, data_weights = RateController(task_type=task_type, parameter_count=1_000_000), []
+    for number in range(1, round_count + 1):
         change = RandomWalk(0)
         change.rms = INITIAL_RATE / 2
-        controller = RateController(dataclasses.replace(PLANNED, round=number))
-        controller.finish_round(change, 1, number / 20)
-        shares.append(change.rms / (INITIAL_RATE / 2))
-    assert sum(shares[20:]) < 0.4 * sum(shares[:20])
+        controller.sizes = dataclasses.replace(
+            sizes, round=number, remaining_rounds=round_count - number + 1, roster_count=roster_count
+        )
+        controller.add_tokens(100)
+        controller.finish_round(change, 1, epoch_count * number / round_count)
+        assert change.rms == pytest.approx(controller.data_weight * INITIAL_RATE / 2)
+        data_weights.append(controller.data_weight)
+    return data_weights
+
+
+@pytest.mark.parametrize("sizes", [PLANNED, UNPLANNED])
+@pytest.mark.parametrize("epoch_count", [4, 50, 200])
+@pytest.mark.parametrize(
+    ("roster_count", "task_type", "expected_total"),
+    [(3, None, 1 / 3), (20, None, 0.9), (400, None, 1.5), (3, "SEQ_CLS", 2)],
+)
+def test_later_passes_share_a_fixed_weight_evenly(sizes, epoch_count, roster_count, task_type, expected_total):
+    data_weights = list_data_weights(epoch_count, roster_count, task_type=task_type, sizes=sizes)
+    epoch_length = 1000 // epoch_count
+    later_weight = expected_total / (epoch_count - 1)
+    assert data_weights == pytest.approx([1] * epoch_length + [later_weight] * (1000 - epoch_length))
+
+
+@pytest.mark.parametrize("epoch_count", [0, 0.9, 2.4])
+def test_a_few_passes_have_the_full_weight(epoch_count):
+    assert set(list_data_weights(epoch_count)) == {1}
+
+
+def test_a_member_with_almost_no_data_learns_in_the_first_rounds_and_never_submits_zero():
+    assert list_data_weights(1e6, round_count=8000) == [1] * 4 + [0.001] * 7996
+
+
+def test_an_explicit_rate_is_not_lowered_for_repeated_data():
+    assert set(list_data_weights(50, sizes=StepSizes(INITIAL_RATE))) == {1}
 
 
 @pytest.mark.parametrize(
@@ -153,7 +156,8 @@ def test_later_passes_together_count_less_than_the_first():
 def test_round_number_omits_empty_rounds(round_count, remaining_count, expected_number):
     task = Task("", "train", "", 299, "", "", 300, 1, "", "", 1, 0, INITIAL_RATE)
     task = dataclasses.replace(task, rounds=round_count, remaining_rounds=remaining_count)
-    assert StepSizes.from_task(task).round == expected_number
+    sizes = StepSizes.from_task(task)
+    assert (sizes.round, sizes.remaining_rounds) == (expected_number, remaining_count)
 
 
 @pytest.mark.parametrize(("round_number", "is_expected"), [(0, False), (1, True), (SHRINKAGE_ROUND_COUNT + 1, False)])

@@ -89,7 +89,7 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	plan.DeltaBound = settings.DeltaBoundRatio * plan.Anneal * state.InitialRMS * math.Sqrt(float64(input.ParameterCount))
 
 	rootEntryCount := math.Sqrt(float64(plan.CountSelectedEntries(input.ParameterCount)))
-	magnitude := plan.Gain * plan.Anneal * cmp.Or(plan.RoundChange, plan.LearningRate*initialStepCount)
+	magnitude := EstimateInitialMagnitude(plan)
 	norm := magnitude * normPerMagnitude * rootEntryCount
 	var weights, magnitudes, norms []float64
 	for _, member := range input.Members {
@@ -118,6 +118,11 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	plan.NormBound = settings.NormBoundRatio * margin * norm
 	plan.EntryBound = settings.EntryBoundRatio * margin * magnitude
 	return plan
+}
+
+// EstimateInitialMagnitude returns the magnitude that is assumed for a residual which holds one delta of plan.
+func EstimateInitialMagnitude(plan Plan) float64 {
+	return plan.Gain * plan.Anneal * cmp.Or(plan.RoundChange, plan.LearningRate*initialStepCount)
 }
 
 func applyLimit(value, limit float64) float64 { return min(value, cmp.Or(limit, value)) }

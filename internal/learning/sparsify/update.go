@@ -13,12 +13,34 @@ import (
 // shrinkExponent compensates for the longer gaps, and so longer codes, of the entries that remain in a smaller update.
 const shrinkExponent = 1.3
 
+const (
+	// typicalMagnitudeRatio is the magnitude of a member with fresh data over that of the first round.
+	typicalMagnitudeRatio = 3
+	// maximumReportFactor keeps the step within reach of the members that set it, so that their updates are not nearly
+	// empty and still mask those of the others.
+	maximumReportFactor = 8
+)
+
 // Update is an admissible update and the statistics for its header.
 type Update struct {
 	Entries codec.Entries
 	Payload []byte
 	// Magnitude and Norm are the median absolute value and the L2 norm of the selected entries before clipping.
 	Magnitude, Norm float32
+}
+
+// EstimateFullStatistics returns the Magnitude and the Norm that the update would have if the member's deltas were not
+// multiplied by dataWeight. Members that repeat their data report these, so they do not lower the step and the bounds.
+//
+// Their residual is mostly rounding error, and about the geometric mean of the step and of its size without that error.
+// The square root of dataWeight therefore leads to the step of fresh data (journal/repeated-data.md).
+func (u Update) EstimateFullStatistics(plan recipe.Plan, dataWeight float32) (magnitude, norm float32) {
+	if u.Magnitude == 0 {
+		return u.Magnitude, u.Norm
+	}
+	typicalFactor := typicalMagnitudeRatio * recipe.EstimateInitialMagnitude(plan) / float64(u.Magnitude)
+	factor := max(1, min(1/math.Sqrt(float64(dataWeight)), typicalFactor, maximumReportFactor))
+	return float32(factor) * u.Magnitude, min(float32(factor)*u.Norm, math.MaxFloat32)
 }
 
 // BuildUpdate selects the plan's EntryLimit largest entries of residual in its partitions, clips them to its bounds,

@@ -29,7 +29,7 @@ class SimulatedTrainer:
         self.step_count = 0
         self._tensors = tensors
         self._options = options
-        self._controller = RateController(task_type=TASK_TYPES[options.task])
+        self._controller = RateController(task_type=TASK_TYPES[options.task], parameter_count=len(tensors.adapter))
         self._private_member = PrivateMember(options, train, agent)
         self._last_round = 0
 
@@ -77,6 +77,7 @@ class SimulatedTrainer:
             task,
             job.schedule.step_count,
             scale=result.scale,
+            data_weight=result.controller.data_weight,
             step_seconds=0 if job.privacy else self.clock.step_seconds,
         )
         if job.schedule.submits_before_start:  # The agent has rewritten the file to include the delta.

@@ -24,12 +24,13 @@ UNVERIFIED_FACTOR, MEASUREMENT_ATTEMPT_COUNT = 0.5, 4
 SHRINKAGE_ROUND_COUNT = 256
 # A round counts as at most this many passes over the data, so that a member with very little of it still learns.
 MAXIMUM_EPOCHS_PER_ROUND = 0.25
-# All later passes together then count for a third of the first one. With a lower exponent, the loss rises.
-EPOCH_EXPONENT = 4
-# A classifier learns one label per example and gains from several passes, so the power counts this many as one.
-CLASSIFIER_EPOCH_COUNT = 3
+# All passes after the first count together for this share of it, times members * sqrt(tokens per round / parameters).
+# The smaller that product, the further one token moves a version, and the sooner it is memorized.
+REPETITION_FACTOR, MINIMUM_REPETITION, MAXIMUM_REPETITION = 4.5, 1 / 3, 1.5
+# A classifier learns one label per example, and gains more from further passes.
+CLASSIFIER_REPETITION = 2.0
 # A smaller change could vanish in the rounding of the weights, and an empty update does not count towards a round.
-MAXIMUM_EPOCH_DIVISOR = 1000
+MINIMUM_DATA_WEIGHT = 0.001
 # Stands for NaN or infinity.
 LARGEST_DIVERGENCE = 100.0
 
@@ -63,6 +64,8 @@ class StepSizes:
     round_change: float = 0
     noise_tokens: float = 0
     round: int = 0
+    remaining_rounds: int = 1
+    roster_count: int = 1
 
     @property
     def has_shrinkage(self) -> bool:
@@ -77,7 +80,8 @@ class StepSizes:
         # `rounds` and `remaining_rounds` count no empty round, but disagree during a change of the run's length.
         trained_round_count = task.rounds - task.remaining_rounds
         number = trained_round_count + 1 if task.rounds and 0 <= trained_round_count < task.round else task.round
-        return cls(task.learning_rate, task.local_divergence, task.round_change, task.noise_tokens, number)
+        sizes = task.learning_rate, task.local_divergence, task.round_change, task.noise_tokens
+        return cls(*sizes, number, max(1, task.remaining_rounds), task.roster_count)
 
 
 @dataclasses.dataclass
@@ -87,7 +91,10 @@ class RateController:
     sizes: StepSizes = StepSizes()
     # PEFT's name of the model's task.
     task_type: str | None = None
+    parameter_count: int = 1
     relative_rate: float = 1.0
+    # The factor by which finish_round has multiplied the last change for repeated data.
+    data_weight: float = 1.0
     # The last measured divergence over the mean square of its change.
     sensitivity: float = 0.0
     token_count: int = 0
@@ -111,19 +118,33 @@ class RateController:
     def finish_round(self, change: LocalChange, step_count: int, epoch_count: float = 0) -> None:
         """Limits the change that is about to be submitted, and chooses the next round's rate.
 
-        The change is divided by a power of `epoch_count`, the member's passes over its data in this run, if that
-        exceeds 1. Otherwise the run would memorize the data of small members (journal/repeated-data.md).
+        `epoch_count` is the member's passes over its data in this run. Above 1, it lowers `data_weight`.
         """
+        self.data_weight = 1
         if self.sizes.local_divergence:
             correction = self._limit_change(change, max(1, step_count), 1)
             self.relative_rate *= min(MAXIMUM_CORRECTION, correction) ** DAMPING
             if self.sizes.has_shrinkage:
                 change.shrink_singular_values()
-            if (epoch_count := min(epoch_count, MAXIMUM_EPOCHS_PER_ROUND * self.sizes.round)) > 1:
-                useful_epoch_count = CLASSIFIER_EPOCH_COUNT if self.task_type == "SEQ_CLS" else 1
-                divisor = max(epoch_count, (epoch_count / useful_epoch_count) ** EPOCH_EXPONENT)
-                change.scale_values(1 / min(divisor, MAXIMUM_EPOCH_DIVISOR))
+            self.data_weight = self._compute_data_weight(epoch_count)
+            if self.data_weight < 1:
+                change.scale_values(self.data_weight)
         self.previous_step_count, self.token_count = self.previous_step_count + max(1, step_count), 0
+
+    def _compute_data_weight(self, epoch_count: float) -> float:
+        """Spreads a fixed total weight evenly over the passes after the first that the run has time for.
+
+        The run then neither memorizes the data of small members nor forgets it (journal/repeated-data.md).
+        """
+        sizes = self.sizes
+        if (epoch_count := min(epoch_count, MAXIMUM_EPOCHS_PER_ROUND * sizes.round)) <= 1:
+            return 1
+        repetition = REPETITION_FACTOR * sizes.roster_count * math.sqrt(self.token_count / self.parameter_count)
+        repetition = min(max(repetition, MINIMUM_REPETITION), MAXIMUM_REPETITION)
+        if self.task_type == "SEQ_CLS":
+            repetition = CLASSIFIER_REPETITION
+        final_epoch_count = epoch_count * (sizes.round - 1 + sizes.remaining_rounds) / sizes.round
+        return min(max(repetition / (final_epoch_count - 1), MINIMUM_DATA_WEIGHT), 1)
 
     def _limit_change(self, change: LocalChange, step_count: int, progress: float) -> float:
         """Scales `change` and the rate back if it is too large. Returns its expected size over its remaining size."""
