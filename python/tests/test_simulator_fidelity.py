@@ -128,6 +128,10 @@ def test_trainers_and_simulator_learn_the_same_adapter(
 
     initial, simulated, trained = (
         read_plain_values(directory, AdapterLayout(model))
-        for directory in (tmp_path / "initial", options.output_directory / "adapter", consortium.export_adapter())
+        for directory in (
+            tmp_path / "initial",
+            options.output_directory / "adapter",
+            consortium.export_adapter("--last"),
+        )
     )
     assert torch.dist(trained, simulated) / torch.dist(initial, simulated) < maximum_distance
