@@ -1,6 +1,7 @@
 """An exclusion follows the text of what it has covered."""
 
 import contextlib
+import errno
 import hashlib
 import json
 import os
@@ -157,10 +158,23 @@ def test_unreadable_file_stays_excluded_after_a_move(has_birth_times, monkeypatc
         monkeypatch.setattr(identities, "_get_birth_time", lambda path: 0)
     write_text("data/Litigation/a.bin", SECRET)
     scan_texts("Litigation")
-    assert "1 excluded files, such as" in caplog.text
+    assert "1 excluded paths, such as" in caplog.text
     Path("data/Litigation/a.bin").rename("data/b.txt")
     write_text("data/copy.txt", SECRET)
     assert scan_texts() == PUBLIC
+
+
+def test_excluded_directory_that_cannot_be_listed_is_reported(monkeypatch, caplog):
+    def list_directory(path):
+        if Path(path).name == "Litigation":
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return scandir(path)
+
+    write_text("data/Litigation/a.txt", SECRET)
+    scandir = os.scandir
+    monkeypatch.setattr(os, "scandir", list_directory)
+    assert scan_texts("Litigation") == PUBLIC
+    assert "Litigation', cannot be read as text" in caplog.text
 
 
 def test_skip_applies_to_paths_alone_and_to_later_starts():

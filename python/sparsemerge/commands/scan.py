@@ -231,11 +231,14 @@ def _iterate_candidates(
                 digests.add(int(item.fingerprints[0]))
                 yield item.fingerprints
 
-    selection.compare_new_texts(iterate_distinct_fingerprints())
+    selection.compare_new_texts(
+        itertools.filterfalse(selection.create_matcher().describe_overlap, iterate_distinct_fingerprints())
+    )
+    matcher = selection.create_matcher()
     for path, item in read_candidates(
         item for item in selection.list_files() if isinstance(item, Problem) or select_path(item)
     ):
-        if isinstance(item, Candidate) and (detail := selection.describe_overlap(item.fingerprints)):
+        if isinstance(item, Candidate) and (detail := matcher.describe_overlap(item.fingerprints)):
             yield path, Problem(item.contract.identifier, "excluded", detail)
         else:
             yield path, item

@@ -19,7 +19,7 @@ from sparsemerge.documents.corpus_units import CHECKSUM_SHIFT, assign_units, get
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.fingerprints import compute_key_digest
 from sparsemerge.documents.parallel_reading import read_files
-from sparsemerge.documents.selection import Candidate, Selection
+from sparsemerge.documents.selection import Candidate, Selection, TextMatcher
 from sparsemerge.documents.similarity import compute_sketch
 
 PASSAGE_LENGTH = 4000
@@ -83,8 +83,7 @@ class CorpusScan:
             yield
             self._delete_unused_contracts()
         with self._database:
-            self._withhold_contracts()
-            self._delete_unused_contracts()
+            self._apply_excluded_texts()
         self._database.executescript(CREATE_KEY_INDEX)
         with self._database:
             assign_units(self._database)
@@ -186,17 +185,21 @@ class CorpusScan:
         )
         return contract_id
 
-    def _withhold_contracts(self) -> None:
-        """Replaces each copy of a contract that overlaps excluded text by a problem of its file."""
-        database, selection = self._database, self._selection
-        selection.compare_new_texts(fingerprints for _, fingerprints in database.iterate_fingerprints())
-        revision = selection.compute_text_revision()
-        condition = (
-            "is_held_out IS NULL" if database.replace_setting("excluded_texts", revision) == revision else "TRUE"
-        )
-        query, file_ids = "SELECT file, path FROM copies JOIN files ON id = file WHERE contract = ?", set[tuple[int]]()
-        for contract_id, fingerprints in database.iterate_fingerprints(condition) if revision else ():
-            if detail := selection.describe_overlap(fingerprints):
+    def _apply_excluded_texts(self) -> None:
+        """Compares the new contracts with the known texts, and all contracts with the new ones."""
+        database, matcher = self._database, self._selection.create_matcher()
+        is_applied = database.replace_setting("excluded_texts", matcher.revision) == matcher.revision
+        self._withhold_contracts(matcher, "is_held_out IS NULL" if is_applied else "TRUE")
+        matcher = self._selection.compare_new_texts(fingerprints for _, fingerprints in database.iterate_fingerprints())
+        self._withhold_contracts(matcher, "TRUE")
+        database.replace_setting("excluded_texts", self._selection.create_matcher().revision)
+
+    def _withhold_contracts(self, matcher: TextMatcher, condition: str) -> None:
+        """Replaces each copy of an overlapping contract that meets the SQL `condition` by a problem of its file."""
+        database, file_ids = self._database, set[tuple[int]]()
+        query = "SELECT file, path FROM copies JOIN files ON id = file WHERE contract = ?"
+        for contract_id, fingerprints in database.iterate_fingerprints(condition) if matcher.groups else ():
+            if detail := matcher.describe_overlap(fingerprints):
                 for file_id, path in database.execute(query, [contract_id]).fetchall():
                     message = str(Problem(os.fsdecode(path), "excluded", detail))
                     database.execute("INSERT INTO problems VALUES (?, 'excluded', ?)", [file_id, message])
@@ -205,6 +208,8 @@ class CorpusScan:
         count = "(SELECT count(*) FROM copies WHERE file = ?1)"
         database.executemany(f"UPDATE files SET contract_count = {count} WHERE id = ?1", file_ids)
         database.executemany(f"DELETE FROM dependencies WHERE file = ?1 AND NOT {count}", file_ids)
+        if file_ids:
+            self._delete_unused_contracts()
 
 
 def get_signature(path: bytes, resolve_directory: Callable[[bytes], bytes] = os.path.realpath) -> str:

@@ -60,7 +60,7 @@ class OverlapIndex:
     ) -> list[list[Fingerprints]]:
         """Returns the texts without the fingerprints that many of `contracts` have, which no longer match."""
         weights = numpy.zeros(len(self._values), numpy.int32)
-        drafts, is_seen = [], numpy.zeros(min(max(128 * len(self._bitmap), 1 << 20), 1 << 30), bool)
+        drafts, is_seen = [], numpy.zeros(min(max(128 * len(self._bitmap), 1 << 20), 1 << 28), bool)
         for fingerprints in contracts:
             positions, hits = self._find_hits(sample := fingerprints[1:])
             if not (is_open := weights[hits] < MAXIMUM_COMMON_WEIGHT).any():

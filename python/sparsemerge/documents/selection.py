@@ -35,7 +35,7 @@ Item = TypeVar("Item")
 
 @dataclasses.dataclass(frozen=True)
 class Candidate:
-    """A contract after redaction, with the fingerprints of its original text. It must also pass describe_overlap."""
+    """A contract after redaction, with the fingerprints of its original text. It must also pass a TextMatcher."""
 
     contract: Contract
     fingerprints: Fingerprints
@@ -53,6 +53,34 @@ class UnreadFile:
     is_linked: bool
 
 
+class TextMatcher:
+    """Compares contracts with excluded `texts`.
+
+    Attributes:
+        revision: Changes with the texts, and is "" without any.
+    """
+
+    def __init__(self, texts: Iterable[ExcludedText]) -> None:
+        groups = collections.defaultdict(list)
+        for text in texts:
+            groups[text.exclusion.generation, text.group_key].append(text)
+        self.groups = list(groups.values())
+        keys = sorted((key, sum(int(text.fingerprints[0]) for text in group)) for key, group in groups.items())
+        self.revision = str(identities.compute_hash(keys)) if keys else ""
+
+    @functools.cached_property
+    def index(self) -> OverlapIndex:
+        """Has one text for each of `groups`."""
+        return OverlapIndex([[text.fingerprints for text in group] for group in self.groups])
+
+    def describe_overlap(self, fingerprints: Fingerprints) -> str | None:
+        """Returns the detail of a Problem if the contract overlaps a text."""
+        if not (self.groups and (overlaps := self.index.find_overlaps(fingerprints))):
+            return None
+        text = self.groups[overlaps[0]][0]
+        return f"it has text of {text.location!r}, which {text.exclusion} covers"
+
+
 class Selection:
     """Applies the `lines` of exclusions.txt and the approvals in the member's `directory` to `roots`.
 
@@ -65,7 +93,7 @@ class Selection:
         self.key = load_key(directory, is_writable=not is_review)
         self.redactor, self.approved_keys = load_redactor(lines), load_approved_keys(directory)
         self._matched, self._errors = set[Exclusion](), dict[Exclusion, str]()
-        self._index: tuple[OverlapIndex, list[list[ExcludedText]]] | None = None
+        self._unreadable_paths: list[Path] = []
 
     @functools.cached_property
     def _walkers(self) -> list[Walker]:
@@ -100,7 +128,7 @@ class Selection:
         if files is None:
             files = call_in_access_thread(lambda: list(filter(None, self.iterate_unread_files())))
         files = list({(file.version, file.covers): file for file in files}.values())
-        known_texts, new_texts, unreadable_paths = self._texts, list[ExcludedText](), list[Path]()
+        known_texts, new_texts, unreadable_paths = self._texts, list[ExcludedText](), self._unreadable_paths
         self._save_exclusions(new_texts)
         save_time, results = time.monotonic(), read_files((file.path for file in files), lambda contract: contract)
         for file, (path, items) in zip(files, _report_progress(results, "excluded files", len(files)), strict=True):
@@ -122,7 +150,7 @@ class Selection:
                 self._save_exclusions(new_texts)
                 save_time, new_texts = time.monotonic(), []
         if unreadable_paths:
-            message = "%d excluded files, such as %r, cannot be read as text, so their copies are not recognized"
+            message = "%d excluded paths, such as %r, cannot be read as text, so their copies are not recognized"
             logger.warning(message, len(unreadable_paths), str(unreadable_paths[0]))
 
     def check_patterns(self) -> None:
@@ -163,34 +191,20 @@ class Selection:
         redacted = self.redactor.redact_contract(contract)
         return Candidate(redacted, fingerprints, problem, check_quarantine(contract, self.approved_keys))
 
-    def compare_new_texts(self, contracts: Iterable[Fingerprints]) -> None:
-        """Removes from each new excluded text what the distinct `contracts` have in common. Later ones cannot."""
-        if groups := _group_texts(text for text in self._texts.values() if not text.is_compared):
-            index = OverlapIndex([[text.fingerprints for text in group] for group in groups])
-            self._index = self._create_index(is_compared_only=True)
-            records = index.remove_common_text(itertools.filterfalse(self.describe_overlap, contracts))
-            pairs = zip(itertools.chain(*groups), itertools.chain(*records), strict=True)
-            texts = [dataclasses.replace(text, is_compared=True, fingerprints=record) for text, record in pairs]
-            self._texts.update({(text.exclusion, int(text.fingerprints[0])): text for text in texts})
-            self._index = None
-            self._save_exclusions(texts)
+    def create_matcher(self) -> TextMatcher:
+        """Has the texts that compare_new_texts has ever returned."""
+        return TextMatcher(text for text in self._texts.values() if text.is_compared)
 
-    def compute_text_revision(self) -> str:
-        """Changes with the excluded texts, and is "" without any."""
-        pairs = sorted((exclusion.generation, digest) for exclusion, digest in self._texts)
-        return str(identities.compute_hash(pairs)) if pairs else ""
-
-    def describe_overlap(self, fingerprints: Fingerprints) -> str | None:
-        """Follows compare_new_texts. Returns the detail of a Problem if the contract overlaps excluded text."""
-        index, groups = self._index = self._index or self._create_index(is_compared_only=False)
-        if not (groups and (overlaps := index.find_overlaps(fingerprints))):
-            return None
-        text = groups[overlaps[0]][0]
-        return f"it has text of {text.location!r}, which {text.exclusion} covers"
-
-    def _create_index(self, is_compared_only: bool) -> tuple[OverlapIndex, list[list[ExcludedText]]]:
-        groups = _group_texts(text for text in self._texts.values() if text.is_compared or not is_compared_only)
-        return OverlapIndex([[text.fingerprints for text in group] for group in groups]), groups
+    def compare_new_texts(self, contracts: Iterable[Fingerprints]) -> TextMatcher:
+        """Returns the new texts without the common text of `contracts`, which are distinct and not withheld."""
+        if not (matcher := TextMatcher(text for text in self._texts.values() if not text.is_compared)).groups:
+            return matcher
+        records = itertools.chain(*matcher.index.remove_common_text(contracts))
+        pairs = zip(itertools.chain(*matcher.groups), records, strict=True)
+        texts = [dataclasses.replace(text, is_compared=True, fingerprints=record) for text, record in pairs]
+        self._texts.update({(text.exclusion, int(text.fingerprints[0])): text for text in texts})
+        self._save_exclusions(texts)
+        return TextMatcher(texts)
 
     def _match_contract(self, contract: Contract) -> set[Exclusion]:
         exclusions = self._walkers[0].matcher.match_contract(contract.group) if contract.group else set()
@@ -204,8 +218,8 @@ class Selection:
 
     def _record_entry(self, walker: Walker, entry: Entry) -> None:
         self._record_matches(walker, entry.matches)
-        if entry.covers and entry.problem and entry.problem.kind == "unreadable" and entry.is_directory:
-            logger.warning("%s, so a copy of its excluded text is not recognized", entry.problem)
+        if entry.covers and entry.problem and entry.problem.kind == "unreadable":
+            self._unreadable_paths.append(entry.path)
         for exclusion in () if entry.covers or entry.problem else walker.matcher.match_character_classes(entry.route):
             self._errors.setdefault(exclusion, _describe_character_class(exclusion, entry.path))
         for exclusion in entry.covers if entry.status else ():
@@ -231,13 +245,6 @@ class Selection:
     def _describe_unmatched(self, exclusions: Iterable[Exclusion]) -> str:
         patterns, roots = ", ".join(sorted(map(str, exclusions))), ", ".join(map(str, self._roots))
         return f"{patterns} matches nothing below {roots}; mount the share, or correct or remove the pattern"
-
-
-def _group_texts(texts: Iterable[ExcludedText]) -> list[list[ExcludedText]]:
-    groups = collections.defaultdict(list)
-    for text in texts:
-        groups[text.exclusion, text.group_key].append(text)
-    return list(groups.values())
 
 
 def _describe_character_class(exclusion: Exclusion, path: Path) -> str:
