@@ -41,20 +41,26 @@ func TestWaitingTrainerGetsItsTaskBeforeAnUpdateIsTaken(t *testing.T) {
 	}
 }
 
-// The trainer takes a saved round that its privacy ledger lacks for a rollback of that ledger.
-func TestPrivateRoundGetsNoUpdateWithoutADelta(t *testing.T) {
-	for epsilon, isExpected := range map[float64]bool{0: true, 8: false} {
+func TestPrivateRoundGetsAnUpdateWithoutADeltaOnlyDuringAStepThatFollowsAnExpiredReservation(t *testing.T) {
+	for _, test := range []struct {
+		epsilon             float64
+		expiredCount        int
+		hasTask, isExpected bool
+	}{{0, 0, false, true}, {8, 0, false, false}, {8, 0, true, false}, {8, 1, false, false}, {8, 1, true, true}} {
 		view := &timedView{View: client.View{
 			View:  protocol.View{Version: 5, RoundOpen: true, RunState: protocol.RunRunning},
 			Round: &protocol.Descriptor{Round: 6, Overlap: true},
 		}}
-		view.Member.Weight, view.Round.Privacy.Epsilon = 1, epsilon
+		view.Member.Weight, view.Member.ExpiredReservations, view.Round.Privacy.Epsilon = 1, test.expiredCount, test.epsilon
 		held := &heldVersion{Number: 5}
 		current := &state{Run: runState{Version: held, Residual: new(storedResidual), AcceptedSequence: 1}}
+		if test.hasTask {
+			current.Run.Task = &issuedTask{Sequence: 2}
+		}
 		a := new(agent)
 		a.state.Store(current)
 		a.verifiedVersion.Store(held)
 		a.trainer.recordRequest(true)
-		require.Equal(t, isExpected, a.isUpdateUseful(current, view), "epsilon %g", epsilon)
+		require.Equal(t, test.isExpected, a.isUpdateUseful(current, view), "%+v", test)
 	}
 }

@@ -119,9 +119,6 @@ type MemberView struct {
 	StateMark *StateMark `json:"state_mark,omitempty"`
 	// ExpiredReservations counts the reservations that the member was too late for since its last saved update.
 	ExpiredReservations int `json:"expired_reservations,omitzero"`
-	// LastSuspensionRound is the last round whose screening suspended the member. Once that
-	// has ended, the member discards its residual, which would otherwise repeat the updates that caused it.
-	LastSuspensionRound uint32 `json:"last_suspension_round,omitzero"`
 }
 
 // LateMemberThreshold is the number of expired reservations from which a member and the operator are warned.
