@@ -54,9 +54,12 @@ The table counts 400 seeded runs with joins, changes of samples, a hostile minor
   A missed pause costs training time, but not the result.
 - Only 265 of those 400 members had evaluated version 0, so a new best version needed three quarters of them. It lagged by up to four versions.
 - Members that never evaluate count against both outcomes. A run in which they are half, or in which they are a large minority and the others disagree, is undecided.
-- If most voters lose contact for over 15 s at the end, the others are told `undecided`, and get the adapter only at their next start. The tally waited until the deadline.
+- If most voters lose contact for over 15 s at the end, the others are told `undecided`, and get the adapter only with `--follow` or at their next start. The tally waited until the deadline.
 - Version 0 is retained for the whole run.
 - A private run is still decided on one short public text. Damage below 2% against the best version is delivered, though none against the start.
+
+**Time.** The leader repeats the selection after each burst of reports. With 16 open versions and no new best one, the fastest of 30 calls took 0.4 ms
+for 400 voters and 11 ms for 4,000, on a loaded machine.
 
 **Upgrade.** A stored run keeps the version that 0.5.0 would export, an active one until its next round. Its best version becomes the start, because version 0
 may be deleted, and its members' baselines become their losses of that version.
