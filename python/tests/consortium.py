@@ -75,6 +75,10 @@ class Consortium:
         self.run_command("member", "join", invitee["invitation"], "--directory", name)
         return self.directory / name
 
+    def append_policy(self, name: str, *lines: str) -> None:
+        with (self.directory / name / "member.toml").open("a") as file:
+            file.write("\n".join([*lines, ""]))
+
     def create_run(self, adapter_directory: Path, **settings: float) -> None:
         settings = {"local_steps": 4, "minimum_members": 1, "minimum_updates": 1, **settings}
         flags = [f"--set={key}={value}" for key, value in settings.items()]

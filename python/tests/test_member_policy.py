@@ -20,15 +20,10 @@ def get_status(consortium):
     return consortium.run_command("member", "status", "--directory=firm")
 
 
-def append_policy(directory, *lines):
-    with (directory / "member.toml").open("a") as file:
-        file.write("\n".join([*lines, ""]))
-
-
 def test_follower_waits_until_its_policy_accepts_the_next_run(
     consortium, base_directory, contracts_directory, tmp_path
 ):
-    directory = consortium.enroll_member("firm")
+    consortium.enroll_member("firm")
     consortium.create_run(save_adapter(base_directory, tmp_path / "first"), rounds=1)
     trainer = consortium.start_trainer("firm", contracts_directory, "--follow")
     wait_until(lambda: trainer.poll() is not None or "waiting for the next run" in consortium.read_log("firm"))
@@ -40,19 +35,19 @@ def test_follower_waits_until_its_policy_accepts_the_next_run(
     status = get_status(consortium)
     assert (status["policy_refusal"]["lines"], status["accepted_sequence"]) == ([line], 0)
 
-    append_policy(directory, "[policy]", line)
+    consortium.append_policy("firm", "[policy]", line)
     wait_until(lambda: trainer.poll() is not None or get_status(consortium)["saved_count"] >= 2)
     consortium.run_command("run", "update", "--set=weight_cap_ratio=4")
     wait_until(lambda: trainer.poll() is not None or consortium.read_log("firm").count("Waiting for that") == 2)
     saved_count = get_status(consortium)["saved_count"]
-    append_policy(directory, "allow_unequal_weights = true")
+    consortium.append_policy("firm", "allow_unequal_weights = true")
     wait_until(lambda: trainer.poll() is not None or get_status(consortium)["saved_count"] > saved_count)
     assert trainer.poll() is None
 
 
 def test_trainer_exits_with_the_line_that_accepts_the_run(consortium, base_directory, contracts_directory, tmp_path):
     directory = consortium.enroll_member("firm")
-    append_policy(directory, "[policy]", "minimum_updates = 4")
+    consortium.append_policy("firm", "[policy]", "minimum_updates = 4")
     consortium.create_run(save_adapter(base_directory, tmp_path / "initial"), rounds=1)
     assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 1
     last_line = [line for line in consortium.read_log("firm").splitlines() if line.startswith("error:")][-1]

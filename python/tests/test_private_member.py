@@ -248,6 +248,7 @@ def test_epsilon_is_stored_before_pytorch_is_imported(consortium, adapter_direct
 
 def test_private_pilot_does_not_limit_later_runs(consortium, adapter_directory, base_directory, train_privately):
     directory = consortium.enroll_member("firm")
+    consortium.append_policy("firm", "[policy]", "maximum_epsilon = inf")
     for _ in range(2):
         consortium.create_run(adapter_directory, rounds=1, **PRIVATE_RUN)
         train_privately(directory)
@@ -275,6 +276,7 @@ def test_empty_rounds_spend_nothing(consortium, adapter_directory, train_private
 
     directory = consortium.enroll_member("firm")
     consortium.enroll_member("absent firm")
+    consortium.append_policy("firm", "[policy]", "minimum_updates = 1")
     settings = {"minimum_updates": 2, "minimum_members": 2, "deadline_seconds": 2, "training_seconds": 1}
     consortium.create_run(adapter_directory, rounds=2, quorum_percent=50, **settings, **PRIVATE_RUN)
     threading.Thread(target=end_outage, daemon=True).start()
@@ -316,6 +318,7 @@ def test_withdrawn_contract_discards_the_residual_and_the_outbox(
     data_directory = shutil.copytree(contracts_directory, tmp_path / "data")
     consortium.enroll_member("firm")
     consortium.enroll_member("absent firm")
+    consortium.append_policy("firm", "[policy]", "minimum_updates = 1")
     settings = {"minimum_updates": 2, "minimum_members": 2, "deadline_seconds": 5, "training_seconds": 1}
     consortium.create_run(adapter_directory, rounds=1, quorum_percent=50, **settings)
     train_until_the_update_is_pending()
