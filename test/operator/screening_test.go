@@ -85,6 +85,11 @@ func TestLimitedSignFlipperIsSavedInEachRoundAndKeepsItsResidual(t *testing.T) {
 			require.Contains(t, c.runCommand("audit", "--member", "firm-0"), "opposed")
 			output, _ := c.expectExit(5, "status", "--strict")
 			require.Contains(t, output, `screening has limited the weight of "firm-0"`)
+			t.Run("status page", func(t *testing.T) {
+				page := openMemberDetail(t, c.startDashboard(), getFlipper().ID)
+				page.WaitForText("dialog", "limited")
+				page.WaitForText("#warnings", `"firm-0"`)
+			})
 
 			for range 3 {
 				c.trainWithCommonDirection(firms, nil)
