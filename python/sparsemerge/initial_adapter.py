@@ -6,6 +6,7 @@ from peft import PeftModel
 from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.training.adapter_creation import (
+    add_conversations,
     calibrate_model,
     check_output_directory,
     create_settings,
@@ -24,6 +25,8 @@ def save_initial_adapter(
     objective: str = "text",
     calibrate: bool = True,
     public_text: str | None = None,
+    rehearse: bool = True,
+    answer_divergence: float = TrainerSettings.answer_divergence,
 ) -> None:
     """Saves the active adapter as a PEFT directory, with the base model's commit and fingerprints.
 
@@ -36,8 +39,13 @@ def save_initial_adapter(
         objective: What every member trains: "text", "completion", "chat", or the name of an objective of your own.
         calibrate: Whether to add a coordinate map, calibrated on public text. The model's weights are not changed.
         public_text: Replaces the text that the base model writes for the calibration. Members receive its statistics.
+        rehearse: Whether members preserve the answers of a model with a chat template in a "text" or "completion" run.
+        answer_divergence: How far those answers may move from the base model's, in nats per token.
     """
     check_output_directory(Path(output_directory))
-    settings = create_settings(model, tokenizer, TrainerSettings(sequence_length, batch_size, objective=objective))
+    choices = TrainerSettings(sequence_length, batch_size, objective=objective, answer_divergence=answer_divergence)
+    settings = create_settings(model, tokenizer, choices)
+    if rehearse:
+        settings = add_conversations(model, tokenizer, settings)
     calibration = calibrate_model(model, tokenizer, sequence_length, public_text) if calibrate else None
     write_adapter(model, Path(output_directory), settings, calibration)

@@ -28,6 +28,7 @@ from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import keep_quantized_layers_differentiable
 from sparsemerge.training.precision import MasterWeights, check_precision
 from sparsemerge.training.processes import run_on_main
+from sparsemerge.training.rehearsal import Rehearsal
 from sparsemerge.training.result_directory import log_result
 from sparsemerge.training.rounds import Round, RoundLoop
 from sparsemerge.training.settings import TrainerSettings
@@ -115,7 +116,7 @@ class Member:
         return TrainerSettings.from_specification(_read_specification(self.get_run()))
 
     def wait_for_next_run(self) -> None:
-        """Waits until the run that iterate_rounds has finished is extended, or another one is created."""
+        """Waits until the finished run is extended, its undecided result is decided, or another run is created."""
         assert self.final_task
         self._agent.wait_for_next_run(self.final_task)
 
@@ -183,8 +184,11 @@ class Member:
                 check_private_tensors(layout)
                 hook = privacy.start_run(self._agent, self.directory, run, settings.sequence_length)
                 self._model_changes.enter_context(hook)
-            evaluator = VersionEvaluator(self._agent, task, model, public_tokens, evaluate, is_private=bool(privacy))
-            rounds = RoundLoop(self._agent, task, model, layout, probe_tokens, evaluator, privacy)
+            rehearsal = Rehearsal(model, layout, settings)
+            evaluator = VersionEvaluator(
+                self._agent, task, model, public_tokens, evaluate, rehearsal.measure_damage, is_private=bool(privacy)
+            )
+            rounds = RoundLoop(self._agent, task, model, layout, probe_tokens, evaluator, rehearsal, privacy)
             self.losses, self.result_version = evaluator.losses, None
             yield from self._iterate_until_result(rounds, layout, last_if_undecided=not evaluator.has_sample)
             map_tensor = (self.coordinate_map or CoordinateMap({})).map_tensor

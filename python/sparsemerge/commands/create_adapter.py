@@ -42,6 +42,18 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument(
         "--public-text", type=Path, help="public documents to calibrate on (default: text that the base model writes)"
     )
+    parser.add_argument(
+        "--no-rehearsal",
+        action="store_true",
+        help="let training change the answers of an instruction-tuned model freely",
+    )
+    parser.add_argument(
+        "--answer-divergence",
+        type=float,
+        default=TrainerSettings.answer_divergence,
+        metavar="NATS",
+        help="how far those answers may move from the base model's, per token (%(default)s)",
+    )
     add_hardware_arguments(parser)
     return parser
 
@@ -75,6 +87,8 @@ def create_adapter() -> None:
         objective=arguments.objective,
         calibrate=not arguments.no_calibration,
         public_text=read_documents(arguments.public_text) if arguments.public_text else None,
+        rehearse=not arguments.no_rehearsal,
+        answer_divergence=arguments.answer_divergence,
     )
     print(f"Wrote an adapter of {AdapterLayout(model).parameter_count} parameters to {arguments.output}.")
     print(f"Next: sparsemerge run create --adapter {arguments.output}")

@@ -18,6 +18,7 @@ from sparsemerge.simulation.population import SimulatedMember
 from sparsemerge.simulation.privacy import PrivateRound
 from sparsemerge.simulation.sampling import select_batch_rows
 from sparsemerge.training.delta_levels import measure_change, take_levels
+from sparsemerge.training.rehearsal import Rehearsal
 from sparsemerge.training.singular_values import shrink_singular_values
 from sparsemerge.training.step_size import ROUND_ADAM_BETAS, RateController, StepSizes
 
@@ -118,6 +119,7 @@ class LocalTraining:
     trainer: BatchedTrainer
     tensors: dict[int, MemberTensors]
     get_probe_tokens: Callable[[], torch.Tensor]
+    rehearsal: Rehearsal | None = None
 
     def run_jobs(self, jobs: list[TrainingJob]) -> dict[int, TrainingResult]:
         """`jobs` are in descending order of step count, so that the members with steps left are always a prefix."""
@@ -182,6 +184,9 @@ class LocalTraining:
         schedule, tensors = job.schedule, self.tensors[job.member.index]
         delta, scale = torch.zeros(len(weights.start)), 0.0
         if schedule.step_count:
+            if self.rehearsal and self.rehearsal.has_conversations:
+                seed = int(generator.integers(2**63))
+                self.trainer.correct_adapter(weights.adapter, self.rehearsal, job.controller.token_count, seed)
             example_count = (job.controller.previous_step_count + schedule.step_count) * self.options.batch_size
             job.controller.finish_round(weights, schedule.step_count, example_count / len(job.member.rows))
             delta, scale = weights.take_delta(job.has_int8_delta)

@@ -6,6 +6,7 @@ rounding to a 16-bit model dtype never accumulates.
 
 import dataclasses
 import functools
+import random
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +19,7 @@ from sparsemerge.simulation.dataset import Examples
 from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.predictions import Predictions, compute_predictions
+from sparsemerge.training.rehearsal import Rehearsal
 
 ADAM_EPSILON = 1e-8
 
@@ -136,6 +138,13 @@ class BatchedTrainer:
     def measure_divergence(self, reference: torch.Tensor, adapter: torch.Tensor, tokens: torch.Tensor) -> float:
         """Returns the divergence of the predictions of `adapter` from those of `reference`."""
         return self.compute_predictions(reference, tokens).compute_divergence(self.compute_predictions(adapter, tokens))
+
+    def correct_adapter(self, adapter: torch.Tensor, rehearsal: Rehearsal, token_count: int, seed: int) -> None:
+        """Applies the rehearsal of a round of `token_count` tokens in place."""
+        leaf = adapter.detach().requires_grad_()
+        parts = dict(zip(self.layout.names, (part for _, part in self.layout.split_values(adapter)), strict=True))
+        call_model = functools.partial(self._call_model, leaf)
+        rehearsal.correct_tensors(call_model, [leaf], parts, token_count, random.Random(seed))
 
     def _call_model(self, values: torch.Tensor, **inputs: Any) -> Any:
         entries = zip(self.layout.names, self.layout.model_names, self.layout.split_values(values), strict=True)

@@ -3,7 +3,6 @@
 import copy
 import dataclasses
 import functools
-import json
 import math
 import mmap
 import os
@@ -31,7 +30,9 @@ from sparsemerge.training.hardware import choose_device, configure_allocator
 from sparsemerge.training.kernels import pack_frozen_layers
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.probes import select_measured_tokens
+from sparsemerge.training.rehearsal import Rehearsal
 from sparsemerge.training.saved_adapter import read_coordinate_map
+from sparsemerge.training.settings import TrainerSettings
 
 # Members are batched up to this many tokens, which amortizes reading the base weights and launching kernels.
 CPU_TOKENS_PER_PASS, GPU_TOKENS_PER_PASS = 256, 2048
@@ -54,8 +55,11 @@ class _WorkerState:
 
     @functools.cached_property
     def probe_tokens(self) -> torch.Tensor:
-        settings = json.loads((self.adapter_directory / "sparsemerge.json").read_bytes())
-        return select_measured_tokens(torch.tensor(settings["probe_tokens"]))
+        return select_measured_tokens(torch.tensor(TrainerSettings.read_file(self.adapter_directory).probe_tokens))
+
+    @functools.cached_property
+    def rehearsal(self) -> Rehearsal:
+        return Rehearsal(self.trainer.model, self.trainer.layout, TrainerSettings.read_file(self.adapter_directory))
 
 
 _state: _WorkerState  # Inherited by fork, so that the workers share the pages of the model and of the data.
@@ -194,7 +198,10 @@ def _initialize_worker(gpu_count: int) -> None:
 
 def _train_members(jobs: list[TrainingJob]) -> dict[int, TrainingResult]:
     train, trainer = _state.dataset.train, _state.trainer
-    return LocalTraining(_state.options, train, trainer, _state.tensors, lambda: _state.probe_tokens).run_jobs(jobs)
+    training = LocalTraining(
+        _state.options, train, trainer, _state.tensors, lambda: _state.probe_tokens, _state.rehearsal
+    )
+    return training.run_jobs(jobs)
 
 
 def _call_with_trainer(function: Callable[[BatchedTrainer, Any], Any], item: Any) -> Any:

@@ -2,6 +2,7 @@
 
 import dataclasses
 import logging
+import math
 import shutil
 import tempfile
 from pathlib import Path
@@ -14,6 +15,7 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.training import coordinate_map
 from sparsemerge.training.calibration import Calibration, calibrate_coordinates, count_calibration_tokens
 from sparsemerge.training.calibration_text import create_calibration_tokens, encode_packaged_text
+from sparsemerge.training.conversations import generate_conversations
 from sparsemerge.training.fingerprints import compute_tokenizer_digest, sample_base_model, select_output_settings
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import check_sequence_length, keep_quantized_layers_differentiable, record_model_class
@@ -37,6 +39,8 @@ def create_settings(model: PeftModel, tokenizer: PreTrainedTokenizerBase, choice
     check_sequence_length(model, choices.sequence_length)
     if choices.batch_size < 1:
         raise SparsemergeError(f"batch_size is {choices.batch_size}, expected at least 1")
+    if not 0 < choices.answer_divergence < math.inf:
+        raise SparsemergeError(f"answer_divergence is {choices.answer_divergence}, expected a positive number")
     if choices.objective == "chat" and not tokenizer.chat_template:
         raise SparsemergeError(
             f"objective is 'chat', but the tokenizer {tokenizer.name_or_path!r} has no chat template; "
@@ -51,6 +55,17 @@ def create_settings(model: PeftModel, tokenizer: PreTrainedTokenizerBase, choice
         base_model_config=select_output_settings(model),
         probe_tokens=create_probe_tokens(model, tokenizer, choices.sequence_length),
     )
+
+
+def add_conversations(
+    model: PeftModel, tokenizer: PreTrainedTokenizerBase, settings: TrainerSettings
+) -> TrainerSettings:
+    """Adds the conversations that members rehearse, unless the run's objective is meant to change the answers."""
+    is_chat_model = model.active_peft_config.task_type == "CAUSAL_LM" and getattr(tokenizer, "chat_template", None)
+    if not is_chat_model or settings.objective not in ("text", "completion"):
+        return settings
+    keep_quantized_layers_differentiable(model)
+    return dataclasses.replace(settings, conversations=generate_conversations(model, tokenizer))
 
 
 def create_probe_tokens(

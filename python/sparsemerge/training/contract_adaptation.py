@@ -3,9 +3,10 @@
 import dataclasses
 import itertools
 import logging
+import math
 import random
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +23,7 @@ from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.examples import Example, ExampleEncoder
 from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions
 from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.rehearsal import DAMAGE_LIMIT, Rehearsal
 from sparsemerge.training.run_record import RunRecord
 from sparsemerge.training.saved_adapter import load_saved_trainer, read_coordinate_map, read_plain_values
 
@@ -42,6 +44,7 @@ class CorpusLearner:
     training_examples: Iterator[Example]
     validation_examples: list[Example]
     batch_size: int
+    is_damaged: Callable[[], bool] = lambda: False
 
     def train_adapter(self, start: torch.Tensor, learning_rates: list[float]) -> torch.Tensor:
         """Trains an offset from `start`. The map is linear, so this equals training the run's vector itself."""
@@ -70,7 +73,7 @@ class CorpusLearner:
 
     def compute_validation_loss(self, values: torch.Tensor) -> float:
         self.layout.load_values(values)
-        return self.trainer.compute_mean_loss(self.validation_examples)
+        return math.inf if self.is_damaged() else self.trainer.compute_mean_loss(self.validation_examples)
 
 
 def adapt_to_corpus(
@@ -98,6 +101,10 @@ def adapt_to_corpus(
         trainer, layout, run_map, training_examples, list(itertools.chain(*validation)), settings.batch_size
     )
     initial, final = layout.get_values(), read_plain_values(adapter_directory, layout)
+    rehearsal = Rehearsal(trainer.model, layout, settings)
+    layout.load_values(final)
+    damage_limit = max(DAMAGE_LIMIT, rehearsal.measure_damage())
+    learner.is_damaged = lambda: rehearsal.measure_damage() > damage_limit
 
     def evaluate_adapter(values: torch.Tensor, step_count: int) -> dict[str, Any]:
         layout.load_values(values)

@@ -27,6 +27,7 @@ from sparsemerge.training.pipeline import Pipeline
 from sparsemerge.training.precision import AutocastMonitor
 from sparsemerge.training.probes import ModelChange
 from sparsemerge.training.processes import get_rank, run_on_main, sum_number
+from sparsemerge.training.rehearsal import Rehearsal
 from sparsemerge.training.shared_agent import SharedAgent
 from sparsemerge.training.step_size import RateController, StepSizes
 from sparsemerge.training.validation import ModelMonitor, watch_running_statistics
@@ -49,7 +50,7 @@ class Round:
         learning_rate: The AdamW learning rate for the next step. It can change within the round.
         step_count: The number of steps that iterate_steps has yielded.
         training_seconds: The time of the completed steps, without what iterate_steps does between them.
-        epoch_count: The loop body sets it to its passes over the data in this run. Above 1, it divides the change.
+        epoch_count: The loop body sets it to its passes over the data in this run. Above 1, the change counts less.
     """
 
     def __init__(self, number: int, learning_rate: float, finish_step: Callable[["Round"], bool]) -> None:
@@ -87,11 +88,13 @@ class RoundLoop:
         layout: AdapterLayout,
         probe_tokens: list[list[int]],
         evaluator: VersionEvaluator,
+        rehearsal: Rehearsal,
         privacy: "PrivateTraining | None" = None,
     ) -> None:
         self._agent = agent
         self._model = model
         self._layout = layout
+        self._rehearsal = rehearsal
         self._privacy = privacy
         # The next delta is relative to these values, which are rounded as the model's tensors are.
         self._reference = torch.empty(layout.parameter_count)
@@ -100,11 +103,13 @@ class RoundLoop:
         self._change = ModelChange(model, layout, self._reference, torch.tensor(probe_tokens))
         self._monitor = ModelMonitor(model, layout)
         self._autocast_monitor = AutocastMonitor(model, probe_tokens)
-        self._controller = RateController(task_type=model.active_peft_config.task_type)
+        self._controller = RateController(
+            task_type=model.active_peft_config.task_type, parameter_count=layout.parameter_count
+        )
         self._evaluator = evaluator
         self._candidates = CandidateFetcher(agent, task.run_id)
         self._unchanged_round_count = self._token_count = 0
-        self._write_seconds = self._check_seconds = 0.0
+        self._write_seconds = self._check_seconds = self._rehearsal_seconds = 0.0
         self.start_from_task(task)
 
     def start_from_task(self, task: Task) -> None:
@@ -229,6 +234,7 @@ class RoundLoop:
             return self._privacy.has_steps_left()
         # With a longer check of the contracts, a late delta is better than one of a single step.
         submission_seconds = min(self._check_seconds, self.task.training_seconds / 2) + self._write_seconds
+        submission_seconds += self._rehearsal_seconds
         seconds = run_on_main(lambda: current_round.training_seconds / step_count + submission_seconds)
         return self._newest_version < self.task.round and seconds <= self._pipeline.get_remaining_seconds()
 
@@ -249,9 +255,11 @@ class RoundLoop:
         if self._privacy:
             self._privacy.record_round(self.task, step_count)
         self._report_tokens()
+        self._rehearse_conversations()
         self._controller.finish_round(self._change, step_count, run_on_main(lambda: current_round.epoch_count))
         fields = {
             "step_count": step_count,
+            "data_weight": self._controller.data_weight,
             "scale": self._write_delta(current_round, is_pipelined),
             # The time of a private step depends on the sampled contracts.
             "step_seconds": 0 if self._privacy else current_round.training_seconds / max(1, step_count),
@@ -263,6 +271,13 @@ class RoundLoop:
             self._evaluate_version(*self._versions.pop(VERSION))
         if not is_pipelined:
             self._pipeline.receive_task()
+
+    def _rehearse_conversations(self) -> None:
+        # A correction would hide from _write_delta that the steps have changed nothing.
+        if self._rehearsal.has_conversations and self._change.compute_rms():
+            start_time = time.monotonic()
+            self._rehearsal.correct_model(self._controller.token_count)
+            self._token_count, self._rehearsal_seconds = 0, time.monotonic() - start_time
 
     def _submit_zero_delta(self) -> None:
         self._agent.check_contracts()

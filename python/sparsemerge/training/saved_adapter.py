@@ -1,7 +1,6 @@
 """Reads a saved PEFT adapter as a flat vector, and loads its base model."""
 
 import dataclasses
-import json
 from pathlib import Path
 
 import torch
@@ -20,8 +19,7 @@ def load_saved_trainer(
     directory: Path, options: ModelOptions, batch_size: int | None = None
 ) -> tuple[LanguageModelTrainer, PreTrainedTokenizerBase, TrainerSettings, AdapterLayout]:
     """Loads and checks the base model of the adapter in `directory`. The model's adapter is newly initialized."""
-    path = directory / "sparsemerge.json"
-    settings = TrainerSettings.from_specification({"trainer": json.loads(path.read_bytes()) if path.exists() else None})
+    settings = TrainerSettings.read_file(directory)
     settings = dataclasses.replace(settings, batch_size=batch_size or settings.batch_size)
     config = PeftConfig.from_pretrained(directory)
     config.inference_mode = False

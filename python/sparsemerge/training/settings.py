@@ -3,13 +3,20 @@
 import dataclasses
 import json
 from pathlib import Path
-from typing import Any
+from typing import Any, TypedDict
 
 from sparsemerge.errors import SparsemergeError
 
-# Version 1 has only the first four fields.
-FORMAT_VERSION = 2
+# Version 1 has only the first four fields, and version 2 lacks the last two.
+FORMAT_VERSION = 3
 BUILT_IN_OBJECTIVES = ("text", "completion", "chat")
+
+
+class Conversation(TypedDict):
+    """The tokens of a public prompt in the chat template, and of the base model's answer up to its end token."""
+
+    prompt: list[int]
+    answer: list[int]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -23,13 +30,15 @@ class TrainerSettings:
     objective: str | None = None
     base_model_config: dict[str, Any] = dataclasses.field(default_factory=dict)
     probe_tokens: list[list[int]] = dataclasses.field(default_factory=list)
+    conversations: list[Conversation] = dataclasses.field(default_factory=list)
+    answer_divergence: float = 0.05
 
     @classmethod
     def from_specification(cls, specification: dict[str, Any]) -> "TrainerSettings":
         """Returns the run's settings. A run whose adapter directory had no sparsemerge.json has no fingerprints."""
         fields = dict(specification.get("trainer") or {"format_version": FORMAT_VERSION})
         format_version = fields.pop("format_version", None)
-        if format_version not in (1, FORMAT_VERSION):
+        if format_version not in range(1, FORMAT_VERSION + 1):
             raise SparsemergeError(
                 f"the run's sparsemerge.json has format_version {format_version}, expected at most {FORMAT_VERSION}; "
                 "install the same sparsemerge release as the operator"
@@ -38,7 +47,16 @@ class TrainerSettings:
             raise SparsemergeError(f"the run's sparsemerge.json has the unknown keys {unknown}; tell the operator")
         return cls(**fields)
 
+    @classmethod
+    def read_file(cls, adapter_directory: Path) -> "TrainerSettings":
+        """Returns the settings of the directory's sparsemerge.json, or the defaults if it has none."""
+        path = adapter_directory / "sparsemerge.json"
+        return cls.from_specification({"trainer": json.loads(path.read_bytes()) if path.exists() else None})
+
     def write_file(self, adapter_directory: Path) -> None:
-        """Writes the directory's sparsemerge.json."""
+        """Writes the directory's sparsemerge.json, in version 2 if there is nothing to rehearse."""
         content = {"format_version": FORMAT_VERSION, **dataclasses.asdict(self)}
+        if not self.conversations:
+            content["format_version"] = 2
+            del content["conversations"], content["answer_divergence"]
         (adapter_directory / "sparsemerge.json").write_text(json.dumps(content))

@@ -1,17 +1,17 @@
 """Chooses the versions that a member evaluates, and reports their losses."""
 
-import contextlib
 import dataclasses
 import logging
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
-import torch
 from peft import PeftModel
 
 from sparsemerge.agent.client import Task
+from sparsemerge.training.predictions import disable_adapter
 from sparsemerge.training.public_loss import compute_public_loss
+from sparsemerge.training.rehearsal import DAMAGE_LIMIT
 from sparsemerge.training.shared_agent import SharedAgent
 
 logger = logging.getLogger(__name__)
@@ -46,6 +46,7 @@ class VersionEvaluator:
         model: PeftModel,
         public_tokens: list[list[int]],
         evaluate: Callable[[], float] | None,
+        measure_damage: Callable[[], float],
         is_private: bool,
     ) -> None:
         self.losses: dict[int, float] = {}
@@ -53,6 +54,7 @@ class VersionEvaluator:
         self._first_task, self._first_time = first_task, time.monotonic()
         self._model = model
         self._evaluate = evaluate
+        self._measure_damage = measure_damage
         self._is_private = is_private
         has_public_loss = is_private and model.active_peft_config.task_type == "CAUSAL_LM"
         self._public_tokens = public_tokens if has_public_loss else []
@@ -69,20 +71,23 @@ class VersionEvaluator:
     def evaluate_version(self, version: int, is_final: bool = False) -> None:
         """Evaluates `version`, which the model holds. Only the reports of a finished run, `is_final`, are awaited."""
         if self._base_losses is None:
-            with _disable_adapter(self._model):
+            with disable_adapter(self._model):
                 self._base_losses = self._compute_losses()
         start_time = time.monotonic()
         held_out, public = zip(self._compute_losses(), self._base_losses, strict=True)
+        damage = self._measure_damage()
         self._evaluation_seconds = time.monotonic() - start_time
+        if damage > DAMAGE_LIMIT:
+            logger.warning("version %d has damaged the model's answers: %.2f, expected at most 1", version, damage)
         if self._evaluate:
             self.losses[version] = held_out[0]
             logger.info("version %d: held-out loss %.4f (base model: %.4f)", version, *held_out)
         loss, base_loss = public if self._is_private else held_out
         if math.isfinite(base_loss):
-            loss = min(MAXIMUM_LOSS, loss) if math.isfinite(loss) else MAXIMUM_LOSS
+            loss, damage = (min(MAXIMUM_LOSS, item) if math.isfinite(item) else MAXIMUM_LOSS for item in (loss, damage))
             task = dataclasses.replace(self._first_task, version=version)
             # The cluster knows that every loss of a private run is of public text.
-            self._agent.send_losses(task, loss, base_loss, is_final, is_public=self._is_private and not task.privacy)
+            self._agent.send_losses(task, loss, base_loss, is_final, self._is_private and not task.privacy, damage)
 
     def _compute_losses(self) -> tuple[float, float]:
         """Returns the held-out and the public loss, or NaN for one that the member lacks."""
@@ -90,16 +95,3 @@ class VersionEvaluator:
             float(self._evaluate()) if self._evaluate else math.nan,
             compute_public_loss(self._model, self._public_tokens) if self._public_tokens else math.nan,
         )
-
-
-@contextlib.contextmanager
-def _disable_adapter(model: PeftModel) -> Iterator[None]:
-    """PEFT's context manager sets requires_grad, which fails for a parametrized tensor unless gradients are off."""
-    flags = {parameter: parameter.requires_grad for parameter in model.parameters()}
-    is_grad_enabled = torch.is_grad_enabled()
-    try:
-        with torch.no_grad(), model.disable_adapter(), torch.set_grad_enabled(is_grad_enabled):
-            yield
-    finally:
-        for parameter, requires_grad in flags.items():
-            parameter.requires_grad_(requires_grad)

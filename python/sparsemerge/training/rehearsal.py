@@ -1,0 +1,134 @@
+"""Keeps the answers of an instruction-tuned model close to its base model's, and measures how far they have moved.
+
+It reads only the weights and public conversations, so it needs no optimizer and spends no privacy budget.
+journal/preserving-answers.md has the measurements behind the values.
+"""
+
+import math
+import random
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import torch
+from peft import PeftModel
+
+from sparsemerge.training.coordinate_map import is_output_factor
+from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.predictions import disable_adapter, disable_dropout
+from sparsemerge.training.processes import broadcast_tensor, count_processes, run_on_main
+from sparsemerge.training.settings import TrainerSettings
+
+# The first conversations are only measured, and the others only rehearsed.
+HELD_OUT_COUNT = 16
+# A round rehearses one conversation per this many trained tokens, and more while their ends are damaged.
+TOKENS_PER_CONVERSATION, CONVERSATION_LIMIT = 1024, 8
+# The share of the excess over `answer_divergence` by which a member shrinks the adapter. The run's gain multiplies it.
+SHRINKAGE_RATE = 0.15
+# The divergence treats all tokens as one class, except this many that the base model finds most probable.
+CANDIDATE_COUNT = 64
+# An answer's divergence below this may be a rounding error, whose ratio to its gradient is arbitrary.
+NEGLIGIBLE_DIVERGENCE = 1e-3
+DAMAGE_LIMIT = 1.0
+# Either is a damage of 1: this divergence per token, or this added loss of an answer's end token, in nats.
+DAMAGING_DIVERGENCE, DAMAGING_END_LOSS = 0.4, 0.5
+# A run settles near its `answer_divergence`. If the operator raises that, only this multiple of it is a damage of 1.
+DAMAGING_RATIO = 4
+
+
+class Rehearsal:
+    """Compares a model with its base model on the run's conversations. Without any, it does nothing."""
+
+    def __init__(self, model: PeftModel, layout: AdapterLayout, settings: TrainerSettings) -> None:
+        self._model = model
+        self._layout = layout
+        self._conversations = settings.conversations
+        self._divergence_limit = settings.answer_divergence
+        self._base_predictions: dict[int, tuple[torch.Tensor, torch.Tensor]] = {}
+
+    @property
+    def has_conversations(self) -> bool:
+        """Whether there is anything to rehearse."""
+        return len(self._conversations) > HELD_OUT_COUNT
+
+    @torch.no_grad()
+    def measure_damage(self) -> float:
+        """Returns 0 for the base model, and over DAMAGE_LIMIT for weights with which many answers no longer end."""
+        if not self.has_conversations:
+            return 0
+        with disable_dropout(self._model):
+            results = [self._compare_answer(self._model, index) for index in range(HELD_OUT_COUNT)]
+        divergences, end_losses = zip(*results, strict=True)
+        divergence, end_loss = torch.cat(divergences).mean(), torch.stack(end_losses).mean()
+        limit = max(DAMAGING_DIVERGENCE, DAMAGING_RATIO * self._divergence_limit)
+        return (divergence.clamp(min=0) / limit + end_loss.clamp(min=0) / DAMAGING_END_LOSS).item()
+
+    def correct_model(self, token_count: int) -> None:
+        """Applies correct_tensors to the model after a round of `token_count` tokens. Every process calls it."""
+        layout = self._layout
+        trainable = {name: item for name, item in zip(layout.names, layout.tensors, strict=True) if item.requires_grad}
+        run_on_main(
+            lambda: self.correct_tensors(self._model, [*trainable.values()], trainable, token_count, random.Random())
+        )
+        if count_processes() > 1:
+            layout.load_values(broadcast_tensor(layout.get_values()))
+
+    def correct_tensors(
+        self,
+        call_model: Callable[..., Any],
+        leaves: Sequence[torch.Tensor],
+        named_tensors: dict[str, torch.Tensor],
+        token_count: int,
+        generator: random.Random,
+    ) -> None:
+        """Moves `leaves`, which `call_model` reads, toward the base model. `named_tensors` share their memory.
+
+        A gradient step per conversation restores what all answers have lost, such as their end. The remaining
+        divergence has too many directions for a few conversations to find, so above its limit the adapter shrinks.
+        """
+        indices = range(HELD_OUT_COUNT, len(self._conversations))
+        divergences = []
+        with disable_dropout(self._model), torch.enable_grad():
+            for index in generator.sample(indices, min(CONVERSATION_LIMIT, len(indices))):
+                divergence, end_loss = self._compare_answer(call_model, index)
+                _take_polyak_step(divergence.sum(), leaves)
+                divergences.append(divergence.detach())
+                if end_loss < DAMAGING_END_LOSS and len(divergences) >= token_count // TOKENS_PER_CONVERSATION:
+                    break
+        if (mean := torch.cat(divergences).mean().item()) > self._divergence_limit:
+            excess = 1 - math.sqrt(self._divergence_limit / mean)
+            for name in filter(is_output_factor, named_tensors):
+                named_tensors[name].detach().mul_(1 - SHRINKAGE_RATE * excess)
+
+    def _compare_answer(self, call_model: Callable[..., Any], index: int) -> tuple[torch.Tensor, torch.Tensor]:
+        """Returns the divergence from the base model at each token of an answer, and the added loss of the last."""
+        if index not in self._base_predictions:  # A member's own base model can be quantized.
+            with torch.no_grad(), disable_adapter(self._model):
+                base = self._predict_answer(self._model, index)
+            answer = torch.tensor(self._conversations[index]["answer"], device=base.device)[:, None]
+            # The answer's own token is the first candidate.
+            candidates = base.scatter(1, answer, math.inf).topk(min(CANDIDATE_COUNT, base.shape[1] - 1)).indices
+            self._base_predictions[index] = candidates, _group_tokens(base, candidates)
+        candidates, expected = self._base_predictions[index]
+        losses = expected - _group_tokens(self._predict_answer(call_model, index), candidates)
+        return (expected.exp() * losses).sum(1), losses[-1, 0]
+
+    def _predict_answer(self, call_model: Callable[..., Any], index: int) -> torch.Tensor:
+        """Returns the log-probabilities [position, token] of an answer, each given the tokens before it."""
+        prompt, answer = self._conversations[index]["prompt"], self._conversations[index]["answer"]
+        logits = call_model(input_ids=torch.tensor([prompt + answer[:-1]], device=self._model.device)).logits
+        return logits[0, -len(answer) :].log_softmax(-1, torch.float32)
+
+
+def _take_polyak_step(loss: torch.Tensor, leaves: Sequence[torch.Tensor]) -> None:
+    """Takes the shortest step that would bring a linear `loss` to its minimum of 0, which needs no learning rate."""
+    gradients = torch.autograd.grad(loss, leaves, materialize_grads=True)
+    squared_norm = sum(gradient.square().sum().item() for gradient in gradients)
+    if loss > NEGLIGIBLE_DIVERGENCE and 0 < squared_norm < math.inf:
+        for leaf, gradient in zip(leaves, gradients, strict=True):
+            leaf.detach().sub_(gradient, alpha=loss.item() / squared_norm)
+
+
+def _group_tokens(log_probabilities: torch.Tensor, candidates: torch.Tensor) -> torch.Tensor:
+    """Returns the log-probabilities of the candidates and, in the last column, of all other tokens together."""
+    others = log_probabilities.scatter(1, candidates, -math.inf).logsumexp(1, keepdim=True)
+    return torch.cat([log_probabilities.gather(1, candidates), others], 1)
