@@ -200,7 +200,7 @@ func TestRestoreCannotRollVersionsBack(t *testing.T) {
 
 	c.runCommand("export", "restored-adapter", "--last")
 	require.Equal(t, backedUp, c.readAdapter("restored-adapter"))
-	require.NotEqual(t, original.ID, runJSON[protocol.RunStatus](c.shell, "run", "continue").ID)
+	require.NotEqual(t, original.ID, runJSON[protocol.RunStatus](c.shell, "run", "continue", "--last").ID)
 	require.Equal(t, backedUp, c.readVersion(firms[0]))
 	c.trainRound(firms...)
 	require.Contains(t, c.runCommand("audit"), protocol.EventRestored)

@@ -97,24 +97,24 @@ func (r *Run) archiveRun() {
 }
 
 // findCheckpoint returns the newest version up to limit that has a checkpoint.
-func (r *Retained) findCheckpoint(limit uint32) (version uint32, found bool) {
+func (r *Retained) findCheckpoint(limit uint32) (version uint32) {
 	for candidate := range r.Checkpoints {
 		if candidate <= limit && candidate >= version {
-			version, found = candidate, true
+			version = candidate
 		}
 	}
-	return version, found
+	return version
 }
 
 // pruneVersions keeps what rebuilds every version from oldest on, and each pinned version that is not nil.
 func (r *Retained) pruneVersions(oldest uint32, pinned ...*uint32) {
-	base, _ := r.findCheckpoint(oldest)
+	base := r.findCheckpoint(oldest)
 	pinnedCheckpoints, pinnedDeltas := map[uint32]bool{}, map[uint32]bool{}
 	for _, version := range pinned {
 		if version == nil {
 			continue
 		}
-		checkpoint, _ := r.findCheckpoint(*version)
+		checkpoint := r.findCheckpoint(*version)
 		pinnedCheckpoints[checkpoint] = true
 		for delta := checkpoint + 1; delta <= *version; delta++ {
 			pinnedDeltas[delta] = true
@@ -136,7 +136,7 @@ func (r *Run) CheckPublished(version uint32) error {
 
 // GetLastCheckpoint returns the newest version that has a replicated checkpoint.
 func (r *Run) GetLastCheckpoint() uint32 {
-	version, _ := r.Retained.findCheckpoint(r.GetVersion())
+	version := r.Retained.findCheckpoint(r.GetVersion())
 	return version
 }
 

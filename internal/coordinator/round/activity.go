@@ -24,7 +24,7 @@ func (s *State) observeRunCreation() {
 }
 
 // observePublication records the published round.
-func (s *State) observePublication(run *Run, round *Round, log auditor) {
+func (s *State) observePublication(run *Run, round *Round) {
 	s.advanceEvaluation(run, round)
 	if len(round.Saved) > 0 {
 		s.Audit.Activity.LastMerge = run.LastPublication

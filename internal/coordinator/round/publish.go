@@ -47,7 +47,7 @@ func (c *Publish) computeDecision(s *State, _ *Command) (decision, error) {
 				Detail: "most of the roster sent an update, but fewer than minimum_updates members without a weight limit did",
 			})
 		}
-		s.observePublication(run, round, log)
+		s.observePublication(run, round)
 		run.retainRound(round)
 		s.resetAuditLimits(run, log)
 		log(protocol.AuditRecord{
