@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shutil
 import sqlite3
 from pathlib import Path
@@ -229,6 +230,15 @@ def test_corpus_of_release_0_5_0_is_read_again_and_keeps_its_sides(has_other_tex
     record_digests()
     assert scan_sides() == [set(range(5, 120)), set(range(5))]
     assert record_digests() == has_other_text and b" hidden" not in DATABASE_PATH.read_bytes()
+
+
+def test_scan_uses_no_update_from_clause_which_needs_sqlite_3_33():
+    replace_contracts(TEXTS + [f"{text} signed" for text in TEXTS], layout="files")
+    statements = []
+    with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
+        corpus._database.set_trace_callback(statements.append)
+        corpus.scan_files(Path("data"), ["1.txt"])
+    assert statements and not any(re.match(r"\s*UPDATE [^(]*\bFROM\b", statement) for statement in statements)
 
 
 def test_set_survives_the_loss_of_the_key():

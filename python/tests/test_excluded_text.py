@@ -93,7 +93,7 @@ def test_quotation_in_a_long_contract_is_left_out():
 
 
 @pytest.mark.parametrize(("contract_count", "own_word_count"), [(40, 30), (20, 2000)], ids=["form", "clause"])
-def test_common_text_excludes_only_the_copies_and_drafts(contract_count, own_word_count, capfd):
+def test_common_text_excludes_only_the_copies_and_drafts(contract_count, own_word_count, capfd, caplog):
     texts = [f"{FORM} {generate_text(index, own_word_count)}" for index in range(contract_count)]
     secret = f"{FORM} {generate_secret(0, 30 if own_word_count == 30 else 3000)}"
     write_text("data/Litigation/a.txt", secret)
@@ -101,6 +101,7 @@ def test_common_text_excludes_only_the_copies_and_drafts(contract_count, own_wor
     assert print_texts(capfd, exclude=["Litigation"]) == PUBLIC | set(texts)
     scan_texts("Litigation")
     assert PROBLEMS_PATH.read_text().count("has text of") == 40
+    assert ("most of 1 excluded texts" in caplog.text) == (own_word_count == 30)
 
 
 def test_excluded_phrase_does_not_exclude_the_contracts_that_have_it():
@@ -220,6 +221,23 @@ def test_repeated_data_flag_reads_each_directory_once(capfd):
     assert scan_texts("Litigation", data=roots) == PUBLIC | {"second/a.txt", "single.txt"}
     run_scan(create_arguments(print_text=True, data=list(map(Path, roots))))
     assert len(capfd.readouterr().out.splitlines()) == 3
+
+
+@pytest.mark.parametrize("flag", ["exclude", "skip"])
+@pytest.mark.parametrize("pattern", ["Acme", "*acme*", "Acme/a.txt"])
+def test_pattern_matches_one_of_several_roots(flag, pattern):
+    write_files("data/Acme/a.txt", "data/Sales/Acme/a.txt")
+    patterns, flags = ([pattern], {}) if flag == "exclude" else ([], {"skip": [pattern]})
+    assert scan_texts(*patterns, data=["data/Acme", "data/Sales"], **flags) == PUBLIC
+
+
+def test_short_text_that_many_excluded_ones_quote_is_found():
+    memo = generate_secret(0, 55)
+    for index in range(20):
+        write_text(f"data/Litigation/{index}.txt", f"{generate_text(index, 900)} {memo}")
+    write_text("data/Litigation/memo.txt", memo)
+    write_text("data/b.txt", f"{generate_text(99, 900)} {memo} {generate_text(98, 900)}")
+    assert scan_texts("Litigation") == PUBLIC
 
 
 def test_lost_key_stops_the_scan():

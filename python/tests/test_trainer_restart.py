@@ -46,6 +46,7 @@ def test_running_trainer_discards_withdrawn_contracts(consortium, adapter_direct
 
     data_directory = shutil.copytree(contracts_directory, tmp_path / "data")
     touched_path, removed_path, excluded_path = sorted(data_directory.rglob("*.txt"))[:3]
+    excluded_path.write_text("A privileged memorandum.")  # A generated contract can overlap others, which would follow.
     directory = consortium.enroll_member("firm")
     # A withdrawal between an upload's last byte and its commit leaves the round open until its deadline.
     consortium.create_run(adapter_directory, rounds=10_000, deadline_seconds=60)

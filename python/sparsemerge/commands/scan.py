@@ -176,8 +176,9 @@ def _check_counts(contract_count: int, problem_counts: Mapping[str, int], roots:
     notes = []
     if quarantined_count := problem_counts.get("quarantined"):
         notes.append(describe_quarantine(quarantined_count, list_roots(roots), directory))
+    if problem_counts.get("excluded", 0) > contract_count:
+        notes.append("--exclude also withholds the originals of a backup, unlike --skip")
     if not contract_count:
-        notes += ["--exclude also withholds the originals of a backup, unlike --skip"] * ("excluded" in problem_counts)
         message = f"{', '.join(map(str, list_roots(roots)))} has no contracts to train on"
         raise SparsemergeError("; ".join([message, "check --data and the messages above", *notes]))
     for note in notes:

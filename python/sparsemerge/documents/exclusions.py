@@ -7,7 +7,7 @@ import os
 import re
 import secrets
 import unicodedata
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 
 from sparsemerge.documents.access_thread import record_access
@@ -64,11 +64,11 @@ def is_inside(path: str, directory: str) -> bool:
 
 
 class PathMatcher:
-    """Matches absolute paths against `exclusions`, for the data directory `root`."""
+    """Matches absolute paths against `exclusions`, for the data directory `root`, and below each of `parents`."""
 
-    def __init__(self, root: Path, exclusions: Sequence[Exclusion]) -> None:
+    def __init__(self, root: Path, exclusions: Sequence[Exclusion], parents: Collection[str]) -> None:
         self._roots = {os.path.normpath(root.absolute()), real_root := os.path.realpath(root)}
-        self._real_root = real_root
+        self._real_root, self._parents = real_root, parents
         self._earlier_roots = {earlier_root for exclusion in exclusions for earlier_root in exclusion.roots}
         self.forms = {exclusion: self._list_forms(exclusion) for exclusion in exclusions}
         self._expressions = {exclusion: _compile_forms(forms) for exclusion, forms in self.forms.items()}
@@ -113,10 +113,10 @@ class PathMatcher:
         """Makes `exclusion` independent of later changes of the data path and the working directory."""
         if not exclusion.roots:
             exclusion.forms = {form for form in self.forms[exclusion] if not form.startswith("../")}
-        exclusion.roots.add(self._real_root)
+        exclusion.roots.update([self._real_root], self._parents)
 
     def _list_texts(self, path: str, earlier_roots: Iterable[str], uses_current_root: bool = True) -> set[str]:
-        roots = {root for root in earlier_roots if path != root and is_inside(path, root)}
+        roots = {root for root in (*earlier_roots, *self._parents) if path != root and is_inside(path, root)}
         roots.update([self._real_root] if uses_current_root else [])
         return {spelling for root in roots for spelling in list_spellings(_get_relative_path(path, root))}
 

@@ -101,10 +101,16 @@ class Walker:
     """Applies `exclusions` to the entries of `root`, apart from the member's `own_directory`.
 
     With `resolves_root`, Entry.path is below the real path of `root` instead of below `root` as it is spelled.
+    Patterns also match the paths below `parents`.
     """
 
     def __init__(
-        self, root: Path, exclusions: Sequence[Exclusion], own_directory: Path | None, resolves_root: bool = False
+        self,
+        root: Path,
+        exclusions: Sequence[Exclusion],
+        own_directory: Path | None,
+        resolves_root: bool = False,
+        parents: Sequence[str] = (),
     ) -> None:
         record_access(str(root))
         if not root.exists():
@@ -113,7 +119,7 @@ class Walker:
         self.real_root, self._root_steps = _resolve_path("/", str(self._directory.absolute()))
         self._reported_root = Path(self.real_root) if resolves_root else self._directory
         self._own_directory = own_directory and os.path.realpath(own_directory)
-        self._exclusions, self.matcher = exclusions, PathMatcher(self._directory, exclusions)
+        self._exclusions, self.matcher = exclusions, PathMatcher(self._directory, exclusions, parents)
         self._directories = {key: path for item in exclusions for key, path in item.directories.items()}
         self._migrated_exclusions = [exclusion for exclusion in exclusions if exclusion.migration_time]
 

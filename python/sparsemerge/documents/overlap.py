@@ -14,7 +14,7 @@ from sparsemerge.documents.fingerprints import FINGERPRINT_TYPE, Fingerprints
 MINIMUM_OVERLAP = 0.2
 # It also does if it quotes the text: MINIMUM_QUOTE_COUNT of QUOTE_LENGTH consecutive fingerprints, about 200 words.
 QUOTE_LENGTH, MINIMUM_QUOTE_COUNT = 48, 30
-# Bounds the work for a fingerprint that many texts have.
+# Bounds the work for a fingerprint that many texts have. It counts for the shortest ones.
 MAXIMUM_TEXTS_PER_FINGERPRINT = 16
 # A fingerprint is common if the contracts that have it reach a weight of COMMON_RATIO times that of the text's
 # RARE_COUNT rarest fingerprints, within these bounds. Copies of the text raise the weights of all its fingerprints.
@@ -35,9 +35,10 @@ class OverlapIndex:
         self._texts = texts
         self._digests = {int(record[0]): index for index, text in enumerate(texts) for record in text}
         samples = [numpy.unique(numpy.concatenate([record[1:] for record in text])) for text in texts]
-        values = numpy.concatenate([numpy.empty(0, FINGERPRINT_TYPE), *samples])
+        owners = numpy.argsort([len(item) for item in samples], kind="stable").astype(numpy.int32)
+        values = numpy.concatenate([numpy.empty(0, FINGERPRINT_TYPE), *(samples[owner] for owner in owners)])
         order = values.argsort(kind="stable")
-        self._owners = numpy.arange(len(texts), dtype=numpy.int32).repeat([len(item) for item in samples])[order]
+        self._owners = owners.repeat([len(samples[owner]) for owner in owners])[order]
         self._values, starts = numpy.unique(values[order], return_index=True)
         self._bounds = numpy.append(starts, len(order))  # The owners of each value are a slice of `_owners`.
         self._is_common = numpy.zeros(len(self._values), bool)

@@ -5,6 +5,7 @@ import dataclasses
 import functools
 import itertools
 import logging
+import os
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
@@ -97,7 +98,11 @@ class Selection:
 
     @functools.cached_property
     def _walkers(self) -> list[Walker]:
-        return [Walker(root, self.exclusions, self._directory, not self._is_review) for root in self._roots]
+        """With several roots, as from a shell's wildcard, a pattern can match a root itself."""
+        parents = (
+            [os.path.commonpath([os.path.realpath(root.parent) for root in self._roots])] if self._roots[1:] else []
+        )
+        return [Walker(root, self.exclusions, self._directory, not self._is_review, parents) for root in self._roots]
 
     @functools.cached_property
     def _texts(self) -> dict[tuple[Exclusion, int], ExcludedText]:
@@ -200,7 +205,10 @@ class Selection:
         if not (matcher := TextMatcher(text for text in self._texts.values() if not text.is_compared)).groups:
             return matcher
         records = itertools.chain(*matcher.index.remove_common_text(contracts))
-        pairs = zip(itertools.chain(*matcher.groups), records, strict=True)
+        pairs = list(zip(itertools.chain(*matcher.groups), records, strict=True))
+        if paths := [text.location for text, record in pairs if 2 * len(record) < len(text.fingerprints)]:
+            message = "most of %d excluded texts, such as %r, is also in many other contracts, which are trained on"
+            logger.warning(message, len(paths), paths[0])
         texts = [dataclasses.replace(text, is_compared=True, fingerprints=record) for text, record in pairs]
         self._texts.update({(text.exclusion, int(text.fingerprints[0])): text for text in texts})
         self._save_exclusions(texts)
