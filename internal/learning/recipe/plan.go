@@ -26,6 +26,9 @@ const (
 	// initialStepCount is the number of same-signed AdamW steps assumed for a selected entry before any member has
 	// reported. It is a low estimate, because too coarse a grid empties the updates; the bounds have initialMargin on top.
 	initialStepCount, initialMargin = 2, 4
+	// Where the divergence limit sets the rate, honest changes can be far below that estimate, and one hostile update at
+	// its bounds would damage the model. It starts lower there, and rises by probingFactor in each of the first rounds.
+	probingFactor, probingRoundCount = 8, 2
 	// calibratedMargin replaces initialMargin where the estimate is close, because no screening precedes round 1.
 	calibratedMargin = 1.5
 	// rosterMargin is the largest ratio between the median of the reports and that of the whole roster.
@@ -90,6 +93,9 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 
 	rootEntryCount := math.Sqrt(float64(plan.CountSelectedEntries(input.ParameterCount)))
 	magnitude := EstimateInitialMagnitude(plan)
+	if plan.RoundChange == 0 && plan.LocalDivergence > 0 && !input.IsPrivate {
+		magnitude /= math.Pow(probingFactor, float64(max(0, probingRoundCount-input.TrainedRoundCount)))
+	}
 	norm := magnitude * normPerMagnitude * rootEntryCount
 	var weights, magnitudes, norms []float64
 	for _, member := range input.Members {
