@@ -24,11 +24,12 @@ func PlanCorrection(run *round.Run) (correction round.Correction) {
 	var limited []uint32
 	senderCount, missingCount := 0, closed.Descriptor.MinimumUpdates
 	for _, member := range slices.Sorted(maps.Keys(closed.Pending)) {
-		if !closed.Pending[member].IsNearlyEmpty {
+		switch {
+		case !closed.Pending[member].IsNearlyEmpty:
 			missingCount--
-		} else if run.Participants[member].Statistics.Magnitude <= 0 {
+		case run.Participants[member].Statistics.Magnitude <= 0:
 			continue
-		} else if evidence.IsWeightLimited(member) {
+		case evidence.IsWeightLimited(member):
 			limited = append(limited, member)
 		}
 		senderCount++

@@ -174,8 +174,8 @@ func TestWaitingForMembersDoesNotUseUpTheDuration(t *testing.T) {
 		c := newRun()
 		c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: []uint32{5, 6, 7, 8}}})
 		c.submitUpdates([]uint32{1, 2, 3, 4}, 0)
-		for seconds := range time.Duration(580) {
-			c.commitTick((seconds + 1) * time.Second)
+		for seconds := range 580 {
+			c.commitTick(time.Duration(seconds+1) * time.Second)
 		}
 		c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Present: []uint32{5}}})
 		c.commitTick(589 * time.Second)
