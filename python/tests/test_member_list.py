@@ -1,9 +1,6 @@
 """The output of `sparsemerge member list`."""
 
-import pytest
 
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the coordinator's status omits that suspension")
 def test_list_shows_the_suspension_of_an_invited_member(consortium):
     consortium.run_command("member", "invite", "firm", "--contracts=1000")
     consortium.run_command("member", "suspend", "firm")
