@@ -9,7 +9,9 @@ operators. Five kinds of hidden text were still read without a report, and eleve
 ## Decision
 
 A reader removes only what is certainly hidden. For anything else it keeps the text and returns a doubt, and the file waits for a person. A false doubt
-costs a review and never a leak, so one coarse test replaces each family of rules. The readers and the store of approvals together are about 1,000 lines shorter.
+costs a review and never a leak, so one coarse test replaces each family of rules. The readers and the store of approvals together are about 1,250 lines shorter.
+That includes the repairs of LibreOffice's imports (tracked changes of `.doc` and `.rtf`, Word 2003 XML, fields of `.odt`) and the Markdown parser, which became the reason `markup`.
+Of 40 Word templates, each converted to `.doc`, `.odt` and `.rtf`, none is quarantined.
 
 | Question | Options |
 | --- | --- |
@@ -30,12 +32,12 @@ The page is rendered without its text on a transparent background, so that white
 | 0.55 (chosen) | 6 (1.6%) |
 
 The two lower bands also compare the band with one row above and one below, because a thick strike fills it evenly. Chromium draws the strike of a much larger word
-along its top. That looks like the signature rule, and is still read.
+along its top, so the band extends to 0.85 for a glyph that is 1.4 times the page's lower quartile of sizes. That was added after the first held-out run, and quarantines no further NDA and one more Word file.
 
 ## Measurements
 
-A hash of the path split the files in halves; the templates were split by directory. All of CUAD and all HTML were held out. The first run on the held-out files gave the
-counts in [docs/documents.md](../docs/documents.md#accuracy-and-speed), and the later additions under "Wrong guesses" changed none.
+A hash of the path split the files in halves; the templates were split by directory. All of CUAD and all HTML were held out. The counts are in [docs/documents.md](../docs/documents.md#accuracy-and-speed).
+Those of HTML, scans and the Word tuning set precede the band for large glyphs.
 
 | Files | Source |
 | --- | --- |

@@ -126,10 +126,10 @@ def test_bad_json_lines_are_named_and_the_others_are_read(tmp_path):
     assert [item.location for item in items[1:-1]] == [f"{path}:{number}" for number in (2, 3, 4, 5)]
 
 
-def test_hidden_markdown_is_skipped_and_reported(tmp_path):
+def test_hidden_markdown_is_quarantined(tmp_path):
     create_file(tmp_path / "redline.md", f"~~old text~~{TEXT}<!-- note -->".encode())
-    problem, contract = read_contracts(tmp_path)
-    assert (problem.kind, contract.text) == ("partly hidden", TEXT)
+    (problem,) = read_contracts(tmp_path)
+    assert problem.kind == "quarantined"
 
 
 def test_link_cycle_is_read_once(tmp_path):

@@ -180,10 +180,11 @@ def test_each_line_of_a_printed_redline_is_doubtful(style):
     assert list_doubts(extraction) == [("ink", line) for line in extraction.text.splitlines()]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a signature rule also touches the top of the letters")
-def test_word_whose_strike_runs_along_its_top_is_doubtful():
-    markup = '<body style="font:16px Arial">Rent <s><span style="font-size:48px">SECRET</span></s> due'
-    assert extract_pdf_text(print_with_chromium(markup)).doubts
+@pytest.mark.parametrize(("size_pixels", "large_size_pixels"), [(10, 60), (12, 24), (16, 32), (16, 48), (16, 24)])
+def test_larger_word_whose_strike_runs_along_its_top_is_doubtful(size_pixels, large_size_pixels):
+    word = f'<s><span style="font-size:{large_size_pixels}px">SECRET</span></s>'
+    markup = f'<body style="font:{size_pixels}px Arial">Rent {word} due'
+    assert list_doubts(extract_pdf_text(print_with_chromium(markup))) == [("ink", "Rent SECRET due")]
 
 
 def test_comma_under_a_thick_wave_is_doubtful():
@@ -195,7 +196,7 @@ def test_comma_under_a_thick_wave_is_doubtful():
     "style", ["text-decoration:underline wavy", "background:yellow", "border:1px solid;border-radius:6px;padding:0 4px"]
 )
 def test_other_decorations_are_not_doubtful(style):
-    extraction = extract_pdf_text(print_redline(f"line-height:2;font-size:16px;{style}"))
+    extraction = extract_pdf_text(print_redline(f"line-height:2;font-size:14px;{style}"))
     assert ("".join(extraction.text.split()), extraction.doubts) == (
         REDLINE.translate(str.maketrans("", "", "[] ")),
         (),

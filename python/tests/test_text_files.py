@@ -1,4 +1,4 @@
-"""Markdown loses only what a viewer hides, and a wrong encoding is never silent."""
+"""Markdown that may hide text is doubtful, and a wrong encoding is never silent."""
 
 import json
 
@@ -18,63 +18,26 @@ def read_content(path, content):
 
 
 @pytest.mark.parametrize(
-    ("source", "expected"),
+    ("source", "is_doubtful"),
     [
-        ("Pay ~~secret ~5%~~ now", "Pay  now"),
-        ("Pay ~~5%~~ten", "Pay ten"),
-        ("> 1. Pay *1* `~~` ~~secret\n>    secret~~now", "> 1. Pay *1* `~~` now"),
-        ("Pay <DEL>secret</DEL><Company Name>", "Pay <Company Name>"),
-        ("<div hidden><div>secret</div>\n\nsecret\n\n</div>Pay", "Pay"),
-        ("[note]: # (secret\nsecret)\n\nPay", "Pay"),
-        ("Pay\r\n\r\n<!-- secret\r\n\r\nsecret", "Pay"),
-        ("| a | b |\n|---|---|\n| ~~secret~~5 | \\~ &amp; |", "| a | b |\n|---|---|\n| 5 | \\~ &amp; |"),
-        ("Pay " + "<s>secret " * 30_000, "Pay"),
-    ],
-    ids=range(9),
-)
-def test_hidden_markdown_is_skipped(tmp_path, source, expected):
-    assert read_content(tmp_path / "a.md", source.encode()) == ["partly hidden", expected]
-
-
-@pytest.mark.parametrize(
-    "source", ["Notes begin with `<!--`.\n\nPay", "a ~~b\n\nc~~ d", "```\n~~a~~\n```\n<br hidden>b"]
-)
-def test_displayed_markdown_is_kept(tmp_path, source):
-    assert read_content(tmp_path / "a.md", source.encode()) == [source]
-
-
-@pytest.mark.parametrize(
-    "source",
-    [
-        "Buy at <Strike Price> each.",
-        "<Style of Cause> and <name of hidden party>",
-        "<TABLE>\n<S>   <C>\nRent   5\n</TABLE>",
-        '<a title="no hidden fees">Fees</a>',
-        '<div style="overflow: hidden">Fees</div>',
-        '<script src="a.js"/>',
-        "Notes begin with <!-- and end with an arrow.",
+        ("Pay ~~secret ~5%~~ now", True),
+        ("Pay <DEL>secret</DEL>", True),
+        ("Pay <s/>secret</s>", True),
+        ("<div hidden><div>secret</div>\n\nsecret\n\n</div>Pay", True),
+        ("<p title='a > b' hidden>secret", True),
+        ('<b style="visibility: hidden">secret</b>', True),
+        ('<b\nstyle="display : none">secret</b>', True),
+        ("Pay\n[//]: # (secret)", True),
+        ("[note]: <> (secret)\n\nPay", True),
+        ("Pay\r\n\r\n<!-- secret", True),
+        ("~~~\nPay ~5% to <Company Name>\n~~~", False),
+        ("<b>No</b> hidden fees\n\n[fees]: #fees", False),
     ],
 )
-def test_markdown_that_resembles_a_hiding_tag_is_kept(tmp_path, source):
-    assert read_content(tmp_path / "a.md", f"{source}\n\nPay".encode()) == [f"{source}\n\nPay"]
-
-
-@pytest.mark.parametrize(
-    ("source", "expected"),
-    [
-        ("<!-- secret -->Pay ~~secret~~5", "Pay 5"),
-        ("Pay\n\n<br>\n~~secret~~5", "Pay\n\n<br>\n5"),
-        ("Pay ~~secret\\*,~~ten or ~~secret,~~five", "Pay ten or five"),
-        ("Pay ~~secret,~~a~~secret,~~ten", "Pay ten"),
-        ("Pay ~~secret~~a~~secret~~ten", "Pay aten"),
-        ("Pay <!-- secret\n\n- ~~secret~~ secret -->now", "Pay now"),
-        ("Pay\n[//]: # (secret `secret`)", "Pay"),
-        ("Pay <s inert>secret</s><p title='a' hidden>secret", "Pay"),
-        ('Pay <b style="visibility: hidden">secret</b><b class="a hidden">secret</b><s/>secret</s>', "Pay"),
-    ],
-)
-def test_markdown_that_its_author_has_marked_as_hidden_is_skipped(tmp_path, source, expected):
-    assert read_content(tmp_path / "a.md", source.encode()) == ["partly hidden", expected]
+def test_markdown_is_read_whole_and_is_doubtful_if_it_may_hide_text(tmp_path, source, is_doubtful):
+    (path := tmp_path / "a.md").write_text(source, newline="")
+    (contract,) = read_file(path)
+    assert (contract.text, contract.reasons) == (source.replace("\r", ""), ("markup",) * is_doubtful)
 
 
 @pytest.mark.parametrize(

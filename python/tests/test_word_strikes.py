@@ -138,14 +138,14 @@ def test_strike_that_only_the_rendering_shows_is_skipped_if_the_page_header_has_
     ],
 )
 @pytest.mark.parametrize("line_style", ["solid", "none"])
-def test_open_document_field_is_skipped_only_if_it_is_struck(field, line_style):
+def test_open_document_field_is_doubtful_only_if_it_is_struck(field, line_style):
     style = (
         '<style:style style:name="S" style:family="text">'
         f'<style:text-properties style:text-line-through-style="{line_style}"/></style:style>'
     )
     body = f'<text:p>Rent <text:span text:style-name="S">{field}</text:span> Beta</text:p>'
-    expected_words = ["Rent", "Acme", "Beta"] if line_style == "none" else ["Rent", "Beta"]
-    assert extract_office_text(create_open_document(body, style)).text.split() == expected_words
+    extraction = extract_office_text(create_open_document(body, style))
+    assert list_doubts(extraction) == [("markup", "")] * (line_style == "solid")
 
 
 @pytest.mark.parametrize(

@@ -16,7 +16,7 @@ REASONS = {
     "ocr": "the text is an invisible layer on an image, which may show other words",
     "script": "the page has a script, which is not run and may hide any text",
     "style-sheet": "the page has a remote or missing style sheet, which may hide any text",
-    "deleted": "the conversion of the file may keep a list number or a field of its deleted or hidden text",
+    "markup": "the file has deleted, hidden or shaded text of a kind that may remain in what is read",
 }
 ROMAN_NUMERALS = {1000: "m", 900: "cm", 500: "d", 400: "cd", 100: "c", 90: "xc", 50: "l", 40: "xl"}
 ROMAN_NUMERALS |= {10: "x", 9: "ix", 5: "v", 4: "iv", 1: "i"}

@@ -13,6 +13,8 @@ from sparsemerge.documents.pdf_visibility import CHECK_BOX_CODES
 BAND_ELEVATIONS = numpy.array([0.1, 0.55])
 # From the bottom of the band, in units of its height. A thick strike lies between these, and a highlight does not.
 OUTER_OFFSETS = numpy.array([-0.2, 1.35])
+# Chromium strikes a word that is this much larger than the text around it along its top.
+LARGE_SIZE_RATIO, LARGE_BAND_ELEVATION = 1.4, 0.85
 PIXELS_PER_POINT, MAXIMUM_SIZE_PIXELS = 2, 4000
 # The sampled columns of a glyph's box.
 COLUMN_POSITIONS = numpy.linspace(0.2, 0.8, 4)
@@ -30,6 +32,8 @@ def select_crossed_glyphs(page: PdfPage, objects: PageObjects, text: PageText, i
     baselines, sizes = text.font_metrics
     bands = rotate_boxes(text.glyph_boxes, text.direction).copy()
     bands[sizes > 0, 1::2] = (baselines[:, None] + sizes[:, None] * BAND_ELEVATIONS)[sizes > 0]
+    areas, is_large = bands.copy(), sizes > LARGE_SIZE_RATIO * numpy.quantile(sizes, 0.25)
+    areas[is_large, 3] = (baselines + LARGE_BAND_ELEVATION * sizes)[is_large]
     is_tested = is_visible & ~numpy.isin(text.codes[text.glyph_indices], BLANK_CODES) & numpy.isfinite(bands).all(1)
     is_crossed = _select_overprinted_glyphs(text, bands, is_visible)
     if (is_x := text.codes[text.glyph_indices] == ord("X")).any():  # PDFium drops an X that is printed on an X.
@@ -37,7 +41,7 @@ def select_crossed_glyphs(page: PdfPage, objects: PageObjects, text: PageText, i
         is_crossed |= is_x & is_repeated[objects.find_owners(text)]
     if is_tested.any() and (not objects.is_text.all() or raw.FPDFPage_GetAnnotCount(page)):
         call_for_each(raw.FPDFPageObj_SetIsActive, objects.handles, (~objects.is_text).tolist())
-        is_crossed[is_tested] |= _select_uneven_areas(page, bands[is_tested], text.direction)
+        is_crossed[is_tested] |= _select_uneven_areas(page, areas[is_tested], text.direction)
     return is_crossed & is_tested
 
 
