@@ -2,7 +2,7 @@
 
 ## Problem
 
-Release 0.5.0 recognized an excluded file by its inode, name, size and times, in 1,500 lines of rules. A copy saved as
+Release 0.5.0 recognized an excluded file by its inode, name, size and times, in over 1,000 lines of rules. A copy saved as
 `a (1).txt`, an excerpt, a PDF export and an edited draft kept none of those, and were trained on. The same rules excluded the
 originals of backups and stopped trainers on coincidences. The property test in `test_excluded_text.py` finds excluded text in
 0.5.0's training data with all six seeds.
@@ -66,6 +66,19 @@ The rule for files that leave a directory that the trainer may not list was dele
 A record of 0.5.0 has no text if its original is gone, so its hashes still cover the files that match them, which are then fingerprinted.
 
 A running trainer reads new excluded files only before a submission. Its thread would otherwise hold every update beside a busy directory.
+
+## Cost
+
+CPU time in three alternating runs on 11,345 legal documents, with 1% excluded, and in one run on 100,000 short files:
+
+| Scan | 0.5.0, documents | Now | 0.5.0, files | Now |
+| --- | --- | --- | --- | --- |
+| First | 51, 53, 49 s | 67, 76, 76 s | 257 s | 298 s |
+| Unchanged | 0.0 s | 0.1 s | 20 s | 10 s |
+| With a new pattern | 0.6, 0.5, 0.4 s | 7.4, 7.6, 9.3 s | 41 s | 41 s |
+
+A new pattern reads each JSON Lines file again, for its `"contract"` values. The first version compared all contracts with all
+excluded texts twice whenever one was new, at 0.34 ms per contract and pass for 20,000 texts. Old contracts now meet only the new texts.
 
 ## Erasure
 
