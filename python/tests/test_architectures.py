@@ -8,12 +8,12 @@ import torch
 import transformers
 from member_runs import TOKENS
 from peft import PeftModel, get_peft_model
-from tiny_models import SIZES
+from tiny_models import SIZES, create_model
 
-from sparsemerge import save_initial_adapter
+from sparsemerge import SparsemergeError, save_initial_adapter
 from sparsemerge.training.examples import Example
 from sparsemerge.training.language_model import ModelOptions, load_trainer
-from sparsemerge.training.models import create_lora_config
+from sparsemerge.training.models import create_lora_config, load_model
 from sparsemerge.training.saved_adapter import load_saved_trainer
 from sparsemerge.training.settings import TrainerSettings
 
@@ -67,3 +67,27 @@ def test_adapter_of_the_text_class_of_a_multimodal_checkpoint_keeps_it(has_recor
     trainer, *_ = load_saved_trainer(tmp_path / "initial", OPTIONS)
     assert type(trainer.model.get_base_model()) is type(base_model)
     torch.testing.assert_close(trainer.model(input_ids=TOKENS).logits, model(input_ids=TOKENS).logits)
+
+
+@pytest.fixture(name="renamed_directory")
+def save_renamed_checkpoint(base_directory, tmp_path, monkeypatch):
+    """PEFT applies the renamings of some architectures' checkpoints to adapters too, and then misses their tensors."""
+    load_state = PeftModel.load_state_dict
+
+    def load_renamed_state(model, state, **options):
+        return load_state(model, {name.replace(".mlp.", ".ffn."): value for name, value in state.items()}, **options)
+
+    monkeypatch.setattr(PeftModel, "load_state_dict", load_renamed_state)
+    return str(base_directory)
+
+
+def test_default_adapter_omits_layers_that_peft_would_not_load(renamed_directory):
+    model = load_model(renamed_directory, create_lora_config(4, "CAUSAL_LM"))
+    names = [name for name, _ in model.named_parameters() if "lora_" in name]
+    assert len(names) == 8 and all(".attn." in name for name in names)
+
+
+def test_own_adapter_that_peft_would_not_load_is_refused(renamed_directory, tmp_path):
+    tokenizer = transformers.AutoTokenizer.from_pretrained(renamed_directory)
+    with pytest.raises(SparsemergeError, match=r"would not load .*h\.0\.mlp\.c_fc"):
+        save_initial_adapter(create_model(renamed_directory), tokenizer, tmp_path / "initial")

@@ -18,7 +18,12 @@ from sparsemerge.training.calibration_text import create_calibration_tokens, enc
 from sparsemerge.training.conversations import generate_conversations
 from sparsemerge.training.fingerprints import compute_tokenizer_digest, sample_base_model, select_output_settings
 from sparsemerge.training.layout import AdapterLayout
-from sparsemerge.training.models import check_sequence_length, keep_quantized_layers_differentiable, record_model_class
+from sparsemerge.training.models import (
+    check_sequence_length,
+    keep_quantized_layers_differentiable,
+    list_unloadable_layers,
+    record_model_class,
+)
 from sparsemerge.training.predictions import accepts_text
 from sparsemerge.training.probes import select_probe_tokens
 from sparsemerge.training.revisions import check_checkpoint, find_commit
@@ -45,6 +50,11 @@ def create_settings(model: PeftModel, tokenizer: PreTrainedTokenizerBase, choice
         raise SparsemergeError(
             f"objective is 'chat', but the tokenizer {tokenizer.name_or_path!r} has no chat template; "
             "choose an instruction-tuned base model, or the objective 'completion'"
+        )
+    if names := list_unloadable_layers(model):
+        raise SparsemergeError(
+            f"this release of PEFT would not load the export's tensors of {len(names)} layers, such as {names[0]}; "
+            "remove them from target_modules"
         )
     samples = sample_base_model(model)
     check_initialization(model.active_peft_config.to_dict())

@@ -8,6 +8,7 @@ import logging
 import os
 import re
 import warnings
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +16,7 @@ import huggingface_hub.constants
 import torch
 import transformers.modeling_utils
 from huggingface_hub.errors import HfHubHTTPError
-from peft import LoraConfig, PeftConfig, PeftModel, get_peft_model
+from peft import LoraConfig, PeftConfig, PeftModel, get_peft_model, get_peft_model_state_dict, set_peft_model_state_dict
 from transformers.modeling_layers import GradientCheckpointingLayer
 from transformers.pytorch_utils import Conv1D
 
@@ -56,12 +57,22 @@ def load_model(base_model: str, config: PeftConfig, **options: Any) -> PeftModel
     model.name_or_path = model.config.name_or_path = config.base_model_name_or_path or str(base_model)
     keep_quantized_layers_differentiable(model)
     register_attention()
-    config = copy.deepcopy(config)
-    if config.target_modules == "all-linear":
-        config.target_modules = _select_target_modules(model)
-    with warnings.catch_warnings():
-        warnings.filterwarnings("ignore", message="fan_in_fan_out")
-        return get_peft_model(model, config).eval()
+    if config.target_modules != "all-linear":
+        return _add_adapter(model, config, config.target_modules)
+    peft_model = _add_adapter(model, config, _select_target_modules(model))
+    if names := list_unloadable_layers(peft_model):
+        model = peft_model.unload()
+        return _add_adapter(model, config, _select_target_modules(model, names))
+    return peft_model
+
+
+def list_unloadable_layers(model: PeftModel) -> list[str]:
+    """Returns the layers whose saved LoRA tensors PEFT would skip, because it renames them like an old checkpoint's."""
+    adapter_name = model.active_adapters[0]
+    state = get_peft_model_state_dict(model, adapter_name=adapter_name, save_embedding_layers=False)
+    missing_names = set_peft_model_state_dict(model, state, adapter_name).missing_keys
+    suffix = f".lora_A.{adapter_name}.weight"
+    return [name.removeprefix("base_model.model.").removesuffix(suffix) for name in missing_names if suffix in name]
 
 
 def load_checkpoint(model: PeftModel, name: str, revision: str | None, **options: Any) -> tuple[Any, set[str]]:
@@ -131,13 +142,21 @@ def _choose_model_class(base_config: Any, config: PeftConfig) -> Any:
     return transformers.AutoModelForCausalLM
 
 
+def _add_adapter(model: transformers.PreTrainedModel, config: PeftConfig, target_modules: Any) -> PeftModel:
+    config = copy.deepcopy(config)
+    config.target_modules = target_modules
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", message="fan_in_fan_out")
+        return get_peft_model(model, config).eval()
+
+
 def _is_only_multimodal(config: Any) -> bool:
     """Reports whether a decoder with a vision tower, such as LLaVA, has no class for text alone."""
     is_multimodal = type(config) in transformers.MODEL_FOR_IMAGE_TEXT_TO_TEXT_MAPPING and not config.is_encoder_decoder
     return is_multimodal and type(config) not in transformers.MODEL_FOR_CAUSAL_LM_MAPPING
 
 
-def _select_target_modules(model: transformers.PreTrainedModel) -> str:
+def _select_target_modules(model: transformers.PreTrainedModel, excluded_names: Sequence[str] = ()) -> str:
     """Returns "all-linear", or a regular expression if text does not train all linear layers."""
     # One pattern covers all blocks and experts, because a short input is not routed to every expert.
     patterns = {
@@ -161,6 +180,9 @@ def _select_target_modules(model: transformers.PreTrainedModel) -> str:
         hook.remove()
     for mixer in (module for module in model.modules() if hasattr(module, "A_log") and hasattr(module, "D")):
         selected -= {patterns.get(getattr(mixer, name, None)) for name in FUSED_MIXER_LAYERS}
+    selected -= {patterns[model.get_submodule(name)] for name in excluded_names}
+    if not selected:
+        raise SparsemergeError(f"{type(model).__name__} has no linear layer whose adapter PEFT can train and load")
     return "all-linear" if selected == set(patterns.values()) else "|".join(sorted(selected))
 
 
