@@ -28,5 +28,9 @@ sequences that at most three training passages have, and so omits standard claus
 Common text stays on both sides, as it would be in any new contract. Unlike for an exclusion, it needs no ratio to the rarest
 part, and later contracts can make text common: otherwise a held-out blank form would withhold all its future instances.
 
+**Wrong guess:** that suffices for templates. Generated contracts combine a few variants of each clause, and a variant that fewer than 16 have is not common.
+Of ten corpora with 100 such contracts, eight lost 22 or more from training, or all and therefore their set. If over a tenth of the contracts overlap
+the set, only its near-duplicates are now dropped.
+
 The five expected failures now pass. One case remains: among forms whose contracts have 62 words of their own, a draft with every twentieth
 word changed was trained on for 1 of 38 held-out contracts. If only the form's words were changed, none was.

@@ -14,6 +14,7 @@ from test_corpus import generate_text, list_private_texts
 from sparsemerge.documents import evaluation_set
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.documents.corpus_database import VERSION_6_SCHEMA
+from sparsemerge.documents.sample_contracts import generate_contracts
 from sparsemerge.documents.similarity import compute_sketch
 from sparsemerge.privacy.withdrawal import record_contracts
 
@@ -75,6 +76,14 @@ def test_new_contracts_and_drafts_do_not_change_the_set():
 def test_five_contracts_suffice_for_a_set(start):
     replace_contracts(TEXTS[start : start + 5])
     assert all(scan_sides())
+
+
+@pytest.mark.parametrize("contract_count", [10, 40, 100])
+@pytest.mark.parametrize("seed", range(4))
+def test_contracts_from_templates_keep_a_set_and_most_training_data(seed, contract_count):
+    replace_contracts([contract.text for contract in generate_contracts(contract_count, seed)])
+    training, evaluation = scan_passages()
+    assert evaluation and len(training) >= 0.7 * contract_count
 
 
 def test_set_is_bounded(monkeypatch):

@@ -19,6 +19,8 @@ MAXIMUM_UNIT_SIZE = 50
 MINIMUM_CONTRACT_COUNT, PASSAGE_COUNT = 2, 2048
 # Without a present one, the set gets one of this many new units even if HELD_OUT_PERIOD selects none.
 MINIMUM_UNIT_COUNT = 5
+# If more contracts than this fraction and this count overlap the set, they come from the same templates as it does.
+MAXIMUM_OVERLAP_FRACTION, MAXIMUM_OVERLAP_COUNT = 0.1, 2
 FORMER_FINGERPRINT_COUNT = 128
 # The values of `is_held_out`. The overlapping passages of a contract with OVERLAP are in `dropped_passages`.
 OVERLAP, TRAINING, EVALUATION = -1, 0, 1
@@ -144,10 +146,14 @@ def _drop_overlaps(database: CorpusDatabase, objective: str, key: bytes) -> None
         AND group_key IN (SELECT group_key FROM evaluation_contracts WHERE objective = contracts.objective)"""
     added_records = {contract_id for (contract_id,) in execute(query, [objective])}
     contracts = database.iterate_fingerprints(condition, objective)
-    contract_ids = added_records.union(contract_id for contract_id, item in contracts if index.find_overlaps(item))
+    contract_ids = {contract_id for contract_id, item in contracts if index.find_overlaps(item)}
+    contract_count = database.query_number("SELECT count(*) FROM contracts WHERE objective = ?", objective)
+    if len(contract_ids) > max(MAXIMUM_OVERLAP_COUNT, MAXIMUM_OVERLAP_FRACTION * contract_count):
+        query = f"SELECT id FROM contracts WHERE unit IN (SELECT unit FROM contracts WHERE is_held_out = {EVALUATION})"
+        contract_ids.intersection_update(contract_id for (contract_id,) in execute(query))
     execute(f"UPDATE contracts SET is_held_out = {TRAINING} WHERE {condition}", [objective])
     execute("DELETE FROM dropped_passages WHERE objective = ?", [objective])
-    for contract_id in contract_ids:
+    for contract_id in contract_ids | added_records:
         execute(f"UPDATE contracts SET is_held_out = {OVERLAP} WHERE id = ?", [contract_id])
         passages = database.list_passage_records(contract_id)
         for passage_key, record in passages:
