@@ -121,6 +121,19 @@ def test_text_under_a_pen_annotation_is_doubtful(annotation):
     assert list_doubts(extraction) == [("ink", "secret")]
 
 
+@pytest.mark.parametrize("is_annotation", [False, True])
+@pytest.mark.parametrize("color", ["0 G", "1 G", "1 0 0 RG"])
+@pytest.mark.parametrize(("width", "middle"), [(6, 743), (7, 744), (8, 744), (8, 745)])
+def test_word_that_protrudes_below_an_opaque_stroke_is_doubtful(width, middle, color, is_annotation):
+    stroke = f"{color} {width} w 120 {middle} m 156 {middle} l S"
+    content = create_pdf(
+        KEPT_LINE + SECRET + stroke * (not is_annotation),
+        page_entries="/Annots[<</Subtype/Ink/Rect[115 735 160 750]/AP<</N 3 0 R>>>>]" * is_annotation,
+        extra_object=f"<</Subtype/Form/BBox[115 735 160 750]/Length {len(stroke)}>>stream\n{stroke}\nendstream",
+    )
+    assert list_doubts(extract_pdf_text(content)) == [("ink", "secret")]
+
+
 @pytest.mark.parametrize("subtype", ["Ink/InkList[[110 743 160 743]]", "Line/L[110 743 160 743]"])
 def test_form_value_under_a_pen_annotation_is_doubtful(subtype):
     content = create_pdf(

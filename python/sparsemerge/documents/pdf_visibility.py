@@ -30,6 +30,8 @@ RENDERED_SIZE_PIXELS = 1600
 # The sampled positions along each side of a glyph's box.
 SAMPLE_POSITIONS = (numpy.arange(10) + 0.5) / 10
 MAXIMUM_DARK_LEVEL = 80
+# Of a glyph's width or height. Antialiasing alone can reduce the extent of a narrow glyph to a half.
+MAXIMUM_EDGE_EXTENT = 0.3
 # Text that overlaps more text objects than this counts as invisible.
 MAXIMUM_GROUP_COUNT = 8
 # Of a shape and a text object, in one array.
@@ -66,16 +68,17 @@ def remove_transparent_duplicates(objects: PageObjects) -> None:
 
 def select_invisible_glyphs(
     page: pypdfium2.PdfPage, objects: PageObjects, text: PageText, annotation_boxes: ndarray
-) -> tuple[ndarray, ndarray]:
+) -> tuple[ndarray, ndarray, ndarray]:
     """Reports which of `text.glyph_indices` are covered, clipped, not drawn, or have the color of their background.
 
     Those that an image may display, as a scan displays its OCR text, are in the second result instead.
+    The third has those of whose word only an edge is visible.
     """
     is_invisible = numpy.zeros(len(text.glyph_indices), bool)
     is_shape = _select_overlapping_shapes(objects, text)
     is_cover, is_background = _select_covers(objects) | is_shape, ~objects.is_text | is_shape
     if not len(is_invisible) or not (is_candidate := _select_candidates(objects, is_cover, annotation_boxes)).any():
-        return is_invisible, is_invisible
+        return is_invisible, is_invisible, is_invisible
     owners = objects.find_owners(text)
     is_tested = (owners >= 0) & is_candidate[owners]
     is_undrawn = objects.render_modes[owners] == raw.FPDF_TEXTRENDERMODE_INVISIBLE
@@ -101,6 +104,9 @@ def select_invisible_glyphs(
         extents[is_member] = numpy.minimum(is_marked.any(axis=1).mean(axis=1), is_marked.any(axis=2).mean(axis=1))
     # A glyph that only protrudes from a cover is hidden with the rest of its word.
     is_invisible = (extents == 0) | ((extents < 0.6) & (average_over_word((extents == 0) & text.is_alphanumeric) > 0))
+    is_edge = (extents <= MAXIMUM_EDGE_EXTENT) & ~is_invisible & text.is_alphanumeric
+    if (is_edge := is_edge & (average_over_word(is_edge) > 0.5)).any():
+        is_edge &= ~objects.select_clipped()[owners]  # Some printer drivers draw a line in several clipped parts.
     # OCR text is not drawn, or precedes its image. It is invisible only where that image is blank.
     (images,) = (objects.kinds == raw.FPDF_PAGEOBJ_IMAGE).nonzero()
     is_in_image = is_invisible & (is_undrawn | (owners < images.max(initial=-1)))
@@ -112,7 +118,7 @@ def select_invisible_glyphs(
         is_blank[is_in_image] = brightest - levels.min(axis=(1, 2)) < MINIMUM_CONTRAST
         is_blank[is_in_image] &= (brightest <= MAXIMUM_DARK_LEVEL) | is_covered[is_in_image]
         is_in_image &= average_over_word(is_blank) < 0.5
-    return is_invisible & ~is_in_image, is_in_image
+    return is_invisible & ~is_in_image, is_in_image, is_edge
 
 
 def _select_covers(objects: PageObjects) -> ndarray:

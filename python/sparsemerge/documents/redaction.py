@@ -36,14 +36,15 @@ def classify_characters(page: PdfPage, objects: PageObjects, text: PageText) -> 
         return set(), {}
     undrawn_subtypes = (raw.FPDF_ANNOT_LINK, raw.FPDF_ANNOT_POPUP)
     annotations = [box[1:] for _, subtype, box in iterate_annotations(page) if subtype not in undrawn_subtypes]
-    is_hidden, is_in_image = select_invisible_glyphs(page, objects, text, numpy.array(annotations).reshape(-1, 4))
+    annotation_boxes = numpy.array(annotations).reshape(-1, 4)
+    is_hidden, is_in_image, is_edge = select_invisible_glyphs(page, objects, text, annotation_boxes)
     is_hidden = is_hidden | text.select_glyphs(area[1:] for area in find_marked_areas(page))
     if (numpy.vstack([text.start_boxes, text.end_boxes]) * OUTWARD > page.get_bbox() * OUTWARD).any():
         is_hidden |= ~text.select_glyphs([page.get_bbox()])
     if _is_tiny(text.start_boxes).any() or _is_tiny(text.end_boxes).any():
         is_hidden |= _is_tiny(text.read_line_boxes(text.glyph_indices))
     is_crossed = select_crossed_glyphs(page, objects, text, ~is_hidden & ~is_in_image)
-    is_crossed |= text.select_glyphs(find_undrawn_pen_areas(page))
+    is_crossed |= is_edge | text.select_glyphs(find_undrawn_pen_areas(page))
     reasons = dict.fromkeys(text.glyph_indices[is_crossed & ~is_hidden].tolist(), "ink")
     if (is_in_image := is_in_image & ~is_hidden).any():
         is_undrawn = objects.render_modes[objects.find_owners(text)] == raw.FPDF_TEXTRENDERMODE_INVISIBLE
