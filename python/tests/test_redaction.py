@@ -85,6 +85,11 @@ def test_each_of_100_000_terms_is_found_across_chunks():
                 },
             ],
         },
+        {
+            "messages": [{"role": "user", "content": "Term?"}, {"role": "assistant", "content": "A year."}],
+            "documents": [{"type": "Lease of Northwind LLC", "Northwind LLC": "Tenant"}],
+            "chat_template_kwargs": {"parties": {"Northwind LLC": {"role": "Agent of Northwind LLC"}}},
+        },
     ],
 )
 def test_every_field_of_a_record_is_redacted(tmp_path, record):

@@ -17,6 +17,8 @@ REDACTION_MARK = "[REDACTED]"
 RULES_VERSION = 1
 # The values of these keys select a part of the chat template.
 STRUCTURAL_KEYS = {"role", "type", "weight"}
+# A template may render the values of these keys whole, so their own keys and STRUCTURAL_KEYS are text too.
+DATA_KEYS = {"arguments", "documents", "chat_template_kwargs"}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -119,13 +121,13 @@ def _create_substitutes(text: str, replacements: list[Replacement]) -> list[str]
 
 
 def _map_texts(value: Any, convert: Callable[[str], str], is_data: bool = False) -> Any:
-    """Applies `convert` to each text of a record. In a tool's arguments, that includes the keys and the numbers."""
+    """Applies `convert` to each text of a record. Below DATA_KEYS, that includes the keys and the numbers."""
     match value:
         case dict() if is_data:
             return {convert(key): _map_texts(item, convert, is_data) for key, item in value.items()}
         case dict():
             return {
-                key: item if key in STRUCTURAL_KEYS else _map_texts(item, convert, key == "arguments")
+                key: item if key in STRUCTURAL_KEYS else _map_texts(item, convert, key in DATA_KEYS)
                 for key, item in value.items()
             }
         case list():
