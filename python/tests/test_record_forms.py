@@ -1,11 +1,12 @@
 """The conversational forms of JSON Lines."""
 
+import contextlib
 import json
 
 import pytest
 
 from sparsemerge.documents.contracts import read_file
-from sparsemerge.documents.corpus import _index_contract
+from sparsemerge.documents.corpus import Corpus
 
 USER, ASSISTANT = {"role": "user", "content": "Term?"}, {"role": "assistant", "content": "A year."}
 UNTRAINED = ASSISTANT | {"weight": 0}
@@ -83,8 +84,12 @@ def test_record_keeps_its_tools_and_other_variables(tmp_path, fields):
 
 def test_conversations_that_differ_only_in_metadata_are_copies(tmp_path):
     fields = [{}, {"source": "a"}, {"source": "b"}, {"tools": TOOLS}]
-    contracts = [read_record(tmp_path, {"messages": [USER, ASSISTANT]} | item) for item in fields]
-    assert len({_index_contract(contract).digest for contract in contracts}) == 2
+    (path := tmp_path / "records.jsonl").write_text(
+        "\n".join(json.dumps({"messages": [USER, ASSISTANT]} | item) for item in fields)
+    )
+    with contextlib.closing(Corpus(tmp_path / "corpus.sqlite")) as corpus:
+        corpus.scan_files(path)
+        assert corpus.count_contracts("chat") == 2
 
 
 def test_instruction_is_read_as_a_prompt(tmp_path):
