@@ -224,11 +224,12 @@ def test_repeated_data_flag_reads_each_directory_once(capfd):
 
 
 @pytest.mark.parametrize("flag", ["exclude", "skip"])
-@pytest.mark.parametrize("pattern", ["Acme", "*acme*", "Acme/a.txt"])
-def test_pattern_matches_one_of_several_roots(flag, pattern):
+@pytest.mark.parametrize("pattern", ["Acme", "*acme*", "Acme/a.txt", "data/*cme"])
+@pytest.mark.parametrize("root", ["data/Acme", "data/Acme/a.txt"])
+def test_pattern_matches_one_of_several_roots(flag, pattern, root):
     write_files("data/Acme/a.txt", "data/Sales/Acme/a.txt")
     patterns, flags = ([pattern], {}) if flag == "exclude" else ([], {"skip": [pattern]})
-    assert scan_texts(*patterns, data=["data/Acme", "data/Sales"], **flags) == PUBLIC
+    assert scan_texts(*patterns, data=[root, "data/Sales"], **flags) == PUBLIC
 
 
 def test_short_text_that_many_excluded_ones_quote_is_found():

@@ -127,7 +127,7 @@ class PathMatcher:
         record_access(normalized)
         with contextlib.suppress(FileNotFoundError):  # The working directory was deleted.
             forms.add(os.path.relpath(os.path.realpath(normalized), self._real_root))
-            forms.update(os.path.relpath(normalized, root) for root in self._roots)
+            forms.update(os.path.relpath(normalized, root) for root in (*self._roots, *self._parents))
         forms |= {form.replace("**/", "") for form in forms}
         return {spelling for form in forms for spelling in list_spellings(form)}
 

@@ -133,7 +133,8 @@ class Walker:
         root = Entry(self._reported_root, self.real_root, self.real_root, is_directory=True)
         self._match_entry(root, self._root_steps, uses_current_root=False)
         if not self._root.is_dir():
-            if visits_all_routes or root.real_path not in visited:
+            yield from [root] if root.matches else []
+            if not root.problem and (visits_all_routes or root.real_path not in visited):
                 yield from self._list_children(root, [(False, self._root.name, self._root.is_symlink())], visited)
                 visited.add(_join_path(root.real_path, self._root.name))
             return
