@@ -144,10 +144,10 @@ def create_column(results: Results, workload: str) -> dict[str, str]:
             fractions = [row["better_than_alone_fraction"] for row in get_rows(results, case).values()]
             column["`better_than_alone_fraction`"] = format_values(fractions)
     if counts := [
-        row["suspended_honest_count"] for run in list_default_runs(results, workload) for row in run.values()
+        row["weight_limited_honest_count"] for run in list_default_runs(results, workload) for row in run.values()
     ]:
         member_count = int(Case(workload, ()).get_value("members"))
-        column["Honest members suspended, worst run"] = f"{max(counts) / member_count:.1%}"
+        column["Honest members with a limited weight, worst run"] = f"{max(counts) / member_count:.1%}"
     return column
 
 

@@ -4,17 +4,18 @@ import torch
 from sparsemerge.training.singular_values import HALVING_RATIO, MAXIMUM_RANK, shrink_singular_values
 
 
+@pytest.mark.parametrize("strength", [1, 0.25, 0])
 @pytest.mark.parametrize("shape", [(32, 128), (128, 32), (1, 40), (8, 8)])
-def test_each_matrix_keeps_its_singular_vectors_at_any_scale(shape):
+def test_each_matrix_keeps_its_singular_vectors_at_any_scale(shape, strength):
     torch.manual_seed(1)
     sizes = 1e-9, 1, 1e6
     starts = [size * torch.randn(shape) for size in sizes]
     changes = [size * (torch.randn(shape) + torch.randn(shape[0], 1) * torch.randn(shape[1])) for size in sizes]
     tensors = [torch.nn.Parameter(start + change) for start, change in zip(starts, changes, strict=True)]
-    shrink_singular_values(zip(tensors, starts, strict=True))
+    shrink_singular_values(zip(tensors, starts, strict=True), strength)
     for size, tensor, start, change in zip(sizes, tensors, starts, changes, strict=True):
         left, values, right = torch.linalg.svd(change / size, full_matrices=False)
-        factors = (HALVING_RATIO + 1) / (HALVING_RATIO + values.square() / values.square().mean())
+        factors = (HALVING_RATIO + strength) / (HALVING_RATIO + strength * values.square() / values.square().mean())
         torch.testing.assert_close((tensor - start) / size, left * values * factors @ right, atol=1e-4, rtol=0)
 
 

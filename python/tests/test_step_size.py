@@ -8,7 +8,6 @@ from sparsemerge.agent.client import Task
 from sparsemerge.training.step_size import (
     LIMIT_RATIO,
     MEASUREMENT_INTERVAL,
-    SHRINKAGE_ROUND_COUNT,
     RateController,
     StepSizes,
 )
@@ -21,7 +20,7 @@ PLANNED = StepSizes(INITIAL_RATE, DIVERGENCE_LIMIT, ROUND_CHANGE)
 class RandomWalk:
     """A change whose divergence is `curvature` times its mean square."""
 
-    is_shrunk = False
+    shrinkage_strength = 0
 
     def __init__(self, curvature):
         self.curvature, self.rms, self.measurement_count = curvature, 0.0, 0
@@ -36,8 +35,8 @@ class RandomWalk:
     def scale_values(self, factor):
         self.rms *= factor
 
-    def shrink_singular_values(self):
-        self.is_shrunk = True
+    def shrink_singular_values(self, strength):
+        self.shrinkage_strength = strength
 
 
 def train_round(controller, curvature, step_count, step_per_rate=0.5):
@@ -160,13 +159,12 @@ def test_round_number_omits_empty_rounds(round_count, remaining_count, expected_
     assert (sizes.round, sizes.remaining_rounds) == (expected_number, remaining_count)
 
 
-@pytest.mark.parametrize(("round_number", "is_expected"), [(0, False), (1, True), (SHRINKAGE_ROUND_COUNT + 1, False)])
-def test_only_the_early_changes_of_a_run_are_shrunk(round_number, is_expected):
-    controller = RateController(StepSizes(INITIAL_RATE, DIVERGENCE_LIMIT, ROUND_CHANGE, round=round_number))
-    assert train_round(controller, 100, 1).is_shrunk == is_expected
+@pytest.mark.parametrize(("round_number", "expected_strength"), [(0, 0), (1, 1), (100_000, 1)])
+def test_dominant_directions_are_damped_throughout_a_long_run(round_number, expected_strength):
+    controller = RateController(dataclasses.replace(PLANNED, round=round_number))
+    assert train_round(controller, 100, 1).shrinkage_strength == expected_strength
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing damps oscillations after 256 rounds")
-def test_dominant_directions_are_damped_throughout_a_long_run():
-    controller = RateController(dataclasses.replace(PLANNED, round=1000))
-    assert train_round(controller, 100, 1).is_shrunk
+def test_damping_falls_with_the_annealed_gain():
+    task = Task("", "train", "", 0, "", "", 1, 1, "", "", 1, 0, INITIAL_RATE, local_divergence=0.1, anneal=0.5)
+    assert 0 < train_round(RateController(StepSizes.from_task(task)), 100, 1).shrinkage_strength < 0.5

@@ -71,6 +71,7 @@ class Task:
     remaining_rounds: int = 0
     roster_count: int = 0
     privacy: dict[str, float] | None = None
+    anneal: float = 1
 
 
 @dataclasses.dataclass(frozen=True)

@@ -49,7 +49,7 @@ DEFAULT_SETTINGS = {
     "dense": BaselineSettings(0.011, server_step=2.0, momentum=0.0, anneal_fraction=0.2, warmup_rounds=4),
     "diloco": BaselineSettings(0.006, server_step=0.9, momentum=0.85, anneal_fraction=0.4, warmup_rounds=4),
     "dense-whitened": BaselineSettings(0.0015, 2.0, 0.0, 0.2, 1, 0.1, *ROUND_ADAM_BETAS),
-    "centralized": BaselineSettings(0.003, 1.0, 0.0, 0.8, 2, adam_beta1=0.9),
+    "centralized": BaselineSettings(0.001, 1.0, 0.0, 0.8, 2, adam_beta1=0.9),
     "centralized-whitened": BaselineSettings(0.001, 1.0, 0.0, 0.8, 2, adam_beta1=0.9),
 }
 # DEFAULT_SETTINGS were tuned at 200 members, and SMALL_DENSE_SETTINGS at 20.

@@ -88,9 +88,9 @@ class FlatWeights:
     def scale_values(self, factor: float) -> None:
         self.adapter.lerp_(self.start, 1 - factor)
 
-    def shrink_singular_values(self) -> None:
+    def shrink_singular_values(self, strength: float) -> None:
         parts = ([part for _, part in self.trainer.layout.split_values(item)] for item in (self.adapter, self.start))
-        shrink_singular_values(zip(*parts, strict=True))
+        shrink_singular_values(zip(*parts, strict=True), strength)
 
     def rebase_change(self, start: torch.Tensor) -> None:
         self.adapter.sub_(self.start).add_(start)

@@ -63,9 +63,9 @@ class ModelChange:
             if tensor.is_floating_point():  # The counter of batch normalization is an integer.
                 tensor.lerp_(part.to(tensor), 1 - factor)
 
-    def shrink_singular_values(self) -> None:
+    def shrink_singular_values(self, strength: float) -> None:
         """Implements LocalChange."""
-        shrink_singular_values(self._layout.split_values(self._reference))
+        shrink_singular_values(self._layout.split_values(self._reference), strength)
 
     def _swap_values(self) -> None:
         """Swaps the model's values with the reference, which needs no third copy of the adapter."""

@@ -16,8 +16,11 @@ MAXIMUM_RANK = 256
 
 
 @torch.no_grad()
-def shrink_singular_values(pairs: Iterable[tuple[torch.Tensor, torch.Tensor]]) -> None:
-    """Shrinks the difference of each matrix from its start values in place. `pairs` are (tensor, start values)."""
+def shrink_singular_values(pairs: Iterable[tuple[torch.Tensor, torch.Tensor]], strength: float = 1) -> None:
+    """Shrinks the difference of each matrix from its start values in place. `pairs` are (tensor, start values).
+
+    A `strength` below 1 divides HALVING_RATIO, and 0 changes nothing.
+    """
     groups = collections.defaultdict(list)
     for tensor, start in pairs:
         if tensor.dim() == 2 and min(tensor.shape) <= MAXIMUM_RANK:
@@ -28,16 +31,17 @@ def shrink_singular_values(pairs: Iterable[tuple[torch.Tensor, torch.Tensor]]) -
         with torch.autocast(device.type, enabled=False):  # A caller's autocast would round the weights to 16 bits.
             changes = torch.stack(tensors).to(values) - values
             if shape[0] <= shape[1]:
-                values = torch.baddbmm(values, _compute_filters(changes), changes)
+                values = torch.baddbmm(values, _compute_filters(changes, strength), changes)
             else:
-                values = torch.baddbmm(values, changes, _compute_filters(changes.mT))
+                values = torch.baddbmm(values, changes, _compute_filters(changes.mT, strength))
         torch._foreach_copy_(tensors, list(values))
 
 
-def _compute_filters(changes: torch.Tensor) -> torch.Tensor:
+def _compute_filters(changes: torch.Tensor, strength: float) -> torch.Tensor:
     """Returns the symmetric left factor of each matrix. It is the identity if all singular values are equal."""
     grams = changes @ changes.mT
     diagonals = grams.diagonal(dim1=1, dim2=2)
     grams /= diagonals.mean(1).clamp(min=torch.finfo(grams.dtype).tiny)[:, None, None]
+    grams *= strength
     diagonals += HALVING_RATIO
-    return (HALVING_RATIO + 1) * torch.linalg.inv(grams)
+    return (HALVING_RATIO + strength) * torch.linalg.inv(grams)

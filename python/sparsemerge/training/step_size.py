@@ -20,8 +20,8 @@ DAMPING, MAXIMUM_CORRECTION = 0.4, 4.0
 MEASUREMENT_RATIO, MEASUREMENT_INTERVAL = 4, 64
 # The divergence saturates, so a change that is scaled by less than this is measured again, a few times at most.
 UNVERIFIED_FACTOR, MEASUREMENT_ATTEMPT_COUNT = 0.5, 4
-# Shrinkage is biased, and later costs more loss than its damping saves (journal/singular-value-shrinkage.md).
-SHRINKAGE_ROUND_COUNT = 256
+# Shrinkage is biased, and lower gains oscillate less, so its strength is this power of the annealing.
+SHRINKAGE_EXPONENT = 2
 # A round counts as at most this many passes over the data, so that a member with very little of it still learns.
 MAXIMUM_EPOCHS_PER_ROUND = 0.25
 # All passes after the first count together for this share of it, times members * sqrt(tokens per round / parameters).
@@ -47,7 +47,7 @@ class LocalChange(Protocol):
     def scale_values(self, factor: float) -> None:
         """Multiplies it by `factor`."""
 
-    def shrink_singular_values(self) -> None:
+    def shrink_singular_values(self, strength: float) -> None:
         """Applies singular_values.shrink_singular_values to it."""
 
 
@@ -66,11 +66,12 @@ class StepSizes:
     round: int = 0
     remaining_rounds: int = 1
     roster_count: int = 1
+    anneal: float = 1
 
     @property
     def has_shrinkage(self) -> bool:
         """Whether the singular values of the round's change are shrunk."""
-        return self.local_divergence > 0 and 0 < self.round <= SHRINKAGE_ROUND_COUNT
+        return self.local_divergence > 0 and self.round > 0
 
     @classmethod
     def from_task(cls, task: Task, private_learning_rate: float | None = None) -> "StepSizes":
@@ -81,7 +82,7 @@ class StepSizes:
         trained_round_count = task.rounds - task.remaining_rounds
         number = trained_round_count + 1 if task.rounds and 0 <= trained_round_count < task.round else task.round
         sizes = task.learning_rate, task.local_divergence, task.round_change, task.noise_tokens
-        return cls(*sizes, number, max(1, task.remaining_rounds), task.roster_count)
+        return cls(*sizes, number, max(1, task.remaining_rounds), task.roster_count, task.anneal)
 
 
 @dataclasses.dataclass
@@ -125,7 +126,7 @@ class RateController:
             correction = self._limit_change(change, max(1, step_count), 1)
             self.relative_rate *= min(MAXIMUM_CORRECTION, correction) ** DAMPING
             if self.sizes.has_shrinkage:
-                change.shrink_singular_values()
+                change.shrink_singular_values(self.sizes.anneal**SHRINKAGE_EXPONENT)
             self.data_weight = self._compute_data_weight(epoch_count)
             if self.data_weight < 1:
                 change.scale_values(self.data_weight)
