@@ -82,7 +82,7 @@ def test_two_machines_train_through_one_cluster(base_directory, contracts_direct
     assert one_machine["dense"]["loss"] == pytest.approx(report["dense_loss"], abs=1e-3)
     assert one_machine["dense_whitened"]["loss"] == pytest.approx(report["dense_whitened_loss"], abs=1e-3)
     assert report["dense_whitened_loss"] < report["initial_loss"] - 0.05
-    assert report["centralized"]["token_count"] == pytest.approx(report["sparse"]["token_count"], abs=8 * 64)
+    assert report["centralized"]["token_count"] == pytest.approx(report["sparse"]["token_count"], abs=4 * 64)
     assert report["centralized_loss"] < report["initial_loss"] - 0.05
     with pytest.raises(SparsemergeError, match="has members 10, but this run has 20"):
         read_baselines(baseline_path, SimulationOptions(members=20, **options))

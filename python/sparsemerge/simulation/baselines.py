@@ -9,7 +9,7 @@ from sparsemerge.agent.tensor_files import read_tensor, write_tensor
 from sparsemerge.simulation.clock import BaselineSchedule
 from sparsemerge.simulation.experiment import Experiment, LearningCurve
 from sparsemerge.simulation.local_training import TrainingJob
-from sparsemerge.simulation.options import WHITENED_NAMES, SimulationOptions
+from sparsemerge.simulation.options import CENTRALIZED_NAMES, WHITENED_NAMES, SimulationOptions
 from sparsemerge.simulation.quantization import TwoBitChannel
 from sparsemerge.training.step_size import ROUND_ADAM_BETAS, RateController, StepSizes
 
@@ -49,8 +49,8 @@ DEFAULT_SETTINGS = {
     "dense": BaselineSettings(0.011, server_step=2.0, momentum=0.0, anneal_fraction=0.2, warmup_rounds=4),
     "diloco": BaselineSettings(0.006, server_step=0.9, momentum=0.85, anneal_fraction=0.4, warmup_rounds=4),
     "dense-whitened": BaselineSettings(0.0015, 2.0, 0.0, 0.2, 1, 0.1, *ROUND_ADAM_BETAS),
-    "centralized": BaselineSettings(0.001, 1.0, 0.0, 0.8, 2, adam_beta1=0.9),
-    "centralized-whitened": BaselineSettings(0.001, 1.0, 0.0, 0.8, 2, adam_beta1=0.9),
+    # This rate only starts a search: the best one was half of it on one model, and 6 times it on another.
+    **dict.fromkeys(CENTRALIZED_NAMES, BaselineSettings(0.001, 1.0, 0.0, 0.8, 2, adam_beta1=0.9)),
 }
 # DEFAULT_SETTINGS were tuned at 200 members, and SMALL_DENSE_SETTINGS at 20.
 SMALL_MEMBER_COUNT = 64

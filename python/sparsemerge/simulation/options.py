@@ -89,7 +89,7 @@ class SimulationOptions:
     baseline_eager_factor: float | None = define_option(
         None, "overrides the multiple of the last average that stands in for the one in transfer", 0, type=float
     )
-    baseline_batch_size: int = define_option(16, "sequences per step of a centralized baseline", 1)
+    baseline_batch_size: int = define_option(8, "sequences per step of a centralized baseline", 1)
     baseline_tokens: int | None = define_option(
         None, "tokens of a centralized baseline (default: those of the run, or of dense averaging)", 1, type=int
     )
