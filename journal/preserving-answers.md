@@ -1,0 +1,49 @@
+# Preserving the answers of an instruction-tuned model
+
+**Problem.** After minutes on contracts, SmolLM2-135M-Instruct no longer ended one-sentence drafts, while its loss improved.
+The goal: 15 of 16 answers end within 200 tokens, also on unseen prompts, with 0.95 of the loss improvement.
+
+## Runs
+
+Each row is one run of four real trainers on CUAD: rank 32, 30 rounds of one step of 4 x 256 tokens, the last version. *Drafts* are 16 prompts of one
+form ("Draft a one-sentence ... clause for a contract."), whose form and subjects the package's prompts omit. *Others* are 16 unrelated ones. Both are
+model-written, and both were seen while choosing among the rows. Counts are greedy, then at temperature 0.7. *Damage* is the released measure.
+
+| Run | Test loss | Divergence | Added end loss | Drafts | Others | Of 64 | Damage |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Base model | 2.979 | 0 | 0 | 15, 16 | 16, 16 | 63 | 0 |
+| 0.5.0 | 2.691 | 0.56 | 0.83 | 8, 6 | 6, 9 | 29 | 3.30 |
+| The same adapter times 0.5 | 2.638 | 0.16 | 0.30 | 11, 13 | 13, 16 | 53 | 0.85 |
+| Rehearsal alone | 2.693 | 0.38 | 0.10 | 15, 12 | 11, 12 | 50 | 1.17 |
+| The same adapter times 0.6 | 2.628 | 0.15 | 0.04 | 14, 16 | 15, 16 | 61 | 0.51 |
+| Rehearsal, and shrinkage above 0.1 | 2.643 | 0.11 | 0.09 | 14, 16 | 14, 14 | 58 | 0.42 |
+| The same, with a map that is calibrated on half conversations | 2.634 | 0.11 | 0.14 | 15, 15 | 14, 15 | 59 | 0.57 |
+| Shrinkage above 0.05, greedy conversations | 2.667 | 0.08 | 0.11 | 9, 15 | 14, 16 | 54 | 0.29 |
+| **Shrinkage above 0.05, sampled conversations, openings** | 2.666 | 0.08 | 0.05 | 15, 16 | 16, 15 | 62 | 0.23 |
+
+The last two rows also have later changes to the recipe. The drafts share one form, so they tend to fail together, and one run cannot
+separate the effect of the openings from chance.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Who writes the conversations | Each member; the operator | The operator, once. They add 0.2 MB to the run, and no member has to generate text with a large model |
+| The target | The written tokens; the base model's distribution | The distribution. Its optimum is the base model, so 400 members cannot overfit a few hundred conversations. The 64 likeliest tokens are cached, so the base model runs once per conversation |
+| How it enters | As a share of each batch; as a separate step | A separate step needs no access to the optimizer or the batches, so it serves the Python API and private training too |
+| The damage measure | Generation; the end token's loss; that and the divergence | Both teacher-forced terms. The end token alone called "rehearsal alone" healthy |
+
+## Wrong guesses
+
+- **That the model forgets its end token.** That is the smaller part. Most answers that do not end repeat a phrase, such as "including, but not limited to".
+- **That a tenth of conversations in the batches would do.** In a dense stand-in for the cluster, AdamW without momentum overshot on them. After 4 rounds the end token's
+  loss was 0.42 without them, 1.85 with their tokens, 1.95 with the divergence, and 0.53 with the separate step. That stand-in's steps were too large, and its later rounds were discarded.
+- **That more steps would remove the rest.** On the finished adapter, 40 steps lowered the divergence from 0.395 to 0.347; twice the step size gave 0.346, and four times 0.387.
+  Much of it is the noise of training, which shrinkage removes, and the loss then improves too.
+- **That a map calibrated on conversations would avoid the harmful directions.** The difference was within the noise, so it was removed.
+- **That one step per round always suffices.** If the contracts contradict the answers directly, as in `test_rehearsal.py`, the added end loss stayed near 2 nats. A round now continues while ends are damaged.
+
+## Not measured
+
+Larger models, long runs and many members. With less noise, more of the divergence is real learning, so shrinkage will cost loss there; `answer_divergence` sets that trade.
+The damage measure finds broken models, but not a loop on one form of prompt: it gave 0.29 to the run with 9 of 16 greedy drafts.
