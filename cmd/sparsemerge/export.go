@@ -27,7 +27,7 @@ func newExportCommand() *cobra.Command {
 	}
 	selector := addRunFlag(command)
 	version := command.Flags().Uint32("version", 0, "export this version, if it is still retained")
-	best := command.Flags().Bool("best", false, "export the version with the lowest held-out loss")
+	best := command.Flags().Bool("best", false, "export the newest version that most members found no worse than the earlier ones")
 	last := command.Flags().Bool("last", false, "export the last version, even if the members have not accepted it")
 	force := command.Flags().Bool("force", false, "replace an adapter in DIRECTORY")
 	command.MarkFlagsMutuallyExclusive("version", "best", "last")
@@ -90,6 +90,8 @@ func waitForDecidedResult(ctx context.Context, cluster *operator.Operator, id pr
 func describeResult(run protocol.RunStatus) string {
 	description := fmt.Sprintf("version %d", run.ResultVersion)
 	switch {
+	case run.IsResultPending:
+		return fmt.Sprintf("pending, until most members have compared version %d with the start", run.Version)
 	case run.IsResultUndecided:
 		return fmt.Sprintf("undecided, because too few members have compared version %d with the start", run.Version)
 	case run.ResultVersion == run.Version:

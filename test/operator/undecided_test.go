@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
@@ -131,4 +132,19 @@ func TestFalseReportsOfAMinorityAndNoiseDoNotPauseAPlateau(t *testing.T) {
 	for version := range 6 {
 		require.Equal(t, protocol.RunRunning, c.trainWithLosses(firms, 4+float64(version), 3, 3).State)
 	}
+}
+
+func TestFinishedRunHasNoWarningWhileItsTrainersEvaluate(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(3)
+	c.writeAdapter("initial")
+	c.createRun("initial", "rounds=1")
+	c.trainWithLosses(firms, 4, 4, 4)
+	c.submitLosses(firms, 3)
+	require.NotContains(t, listWarnings(c.getReport()), "result_undecided")
+	require.Contains(t, c.runCommand("status"), "pending, until most members have compared version 1")
+
+	c.stopAgents(firms)
+	c.waitUntil(func(t *assert.CollectT) { require.Contains(t, listWarnings(c.getReport()), "result_undecided") })
 }

@@ -202,6 +202,11 @@ func TestPageLabelsAnUndecidedResultAndOneOfPublicText(t *testing.T) {
 	p.WaitForText("#warnings", "the run has no result yet")
 
 	status = generateStatus()
+	status.Runs[0].State, status.Runs[0].IsResultUndecided, status.Runs[0].IsResultPending = protocol.RunFinished, true, true
+	cluster.setStatus(status, true)
+	p.WaitForText("#summary", "ResultPending")
+
+	status = generateStatus()
 	status.Runs[0].State, status.Runs[0].IsResultPublic = protocol.RunFinished, true
 	cluster.setStatus(status, true)
 	p.WaitForText("#summary", "unverified: chosen on public text")

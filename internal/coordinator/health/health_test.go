@@ -85,3 +85,13 @@ func TestLoweringTheMinimumIsNotAdvisedOnceEveryMemberHasWithdrawn(t *testing.T)
 		Members: []protocol.MemberStatus{{State: protocol.MemberActive, Withdrawn: true}},
 	}), "every active member has withdrawn")
 }
+
+func TestWeightLimitIsReportedWhileTheRunIsPaused(t *testing.T) {
+	for state, expectedCount := range map[protocol.RunState]int{protocol.RunPaused: 1, protocol.RunFinished: 0} {
+		report := NewReport(Observation{HasQuorum: true, Status: protocol.Status{
+			Members: []protocol.MemberStatus{{State: protocol.MemberActive, WeightLimited: true}},
+			Runs:    []protocol.RunStatus{{State: state}},
+		}})
+		require.Len(t, report.Warnings, expectedCount, state)
+	}
+}

@@ -100,6 +100,7 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 func (r *Report) checkMembers() {
 	var expired, screened, suspended, late []string
 	var requiredLinks []float64
+	isPaused := len(r.Runs) > 0 && r.Runs[len(r.Runs)-1].State == protocol.RunPaused // Nobody then has a weight.
 	for _, member := range r.Members {
 		switch {
 		case member.State == protocol.MemberInvited && member.InvitationExpiry.Before(r.Time):
@@ -111,7 +112,7 @@ func (r *Report) checkMembers() {
 				requiredLinks = append(requiredLinks, member.RequiredLinkMbit)
 			}
 		}
-		if member.WeightLimited && member.Weight > 0 {
+		if member.WeightLimited && (member.Weight > 0 || (isPaused && member.State == protocol.MemberActive)) {
 			screened = append(screened, member.Name)
 		}
 	}

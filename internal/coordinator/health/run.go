@@ -28,7 +28,11 @@ func (r *Report) checkRun() {
 			r.addWarning("loss_regression", SeverityWarning, "%s; %s", regression.FormatCause(), remedy)
 		}
 	}
-	if run.IsResultUndecided && run.State == protocol.RunFinished && len(run.Losses) > 0 {
+	// A running trainer requests the result, which ends a pending one. Without any, it stays pending.
+	isEvaluating := run.IsResultPending && slices.ContainsFunc(r.Members, func(member protocol.MemberStatus) bool {
+		return member.State == protocol.MemberActive && member.Readiness != protocol.ReadinessIdle
+	})
+	if run.IsResultUndecided && !isEvaluating && run.State == protocol.RunFinished && len(run.Losses) > 0 {
 		r.addWarning("result_undecided", SeverityWarning, "too few members have compared version %d with the start, so the run has no result yet; "+
 			"ask the members to start their trainers again, or choose a version with `sparsemerge export DIRECTORY --version N`", run.Version)
 	}

@@ -23,6 +23,7 @@ func (s *State) GetStatus(elapsed time.Duration) protocol.Status {
 	if run := s.GetLastRun(); run != nil {
 		last := &status.Runs[len(status.Runs)-1]
 		last.LastMerge, last.LossRegression = cmp.Or(last.LastMerge, s.Audit.Activity.LastMerge), run.getRegression()
+		last.IsResultPending = last.IsResultUndecided && s.IsResultPending(run)
 	}
 	for _, member := range s.Members {
 		participant := participants[member.ID]

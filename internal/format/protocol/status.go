@@ -62,6 +62,8 @@ type RunStatus struct {
 	IsResultUndecided bool   `json:"is_result_undecided,omitzero"`
 	IsResultPublic    bool   `json:"is_result_public,omitzero"`
 	IsLastUnconfirmed bool   `json:"is_last_unconfirmed,omitzero"`
+	// IsResultPending is true if IsResultUndecided is true only because the wait for the votes has not ended.
+	IsResultPending bool `json:"is_result_pending,omitzero"`
 	// LastMerge is the newest publication that has updates.
 	LastMerge *Publication `json:"last_merge,omitempty"`
 	// CurrentLoss is the newest representative point of Losses, or the newest point if none is representative.

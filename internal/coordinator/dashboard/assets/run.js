@@ -22,6 +22,7 @@ function createTile(label, value, detail) {
 
 function createResultTile(run) {
   if (!["finished", "restored"].includes(run?.state)) return [];
+  if (run.is_result_pending) return createTile("Result", "Pending", "until most members have compared the last version with the start");
   if (run.is_result_undecided) return createTile("Result", "Undecided", "too few members compared the last version with the start");
   const notes = [
     ...(run.result_version === run.version ? [] : ["the members did not accept the last version"]),
