@@ -165,6 +165,9 @@ class Selection:
         location = f": in the command line, and in {path} by putting `{LIFTED_PREFIX}` before the old line"
         if errors := [*self._errors.values(), *([self._describe_unmatched(unmatched) + location] if unmatched else [])]:
             raise SparsemergeError("; ".join(errors))
+        texts = (text for text in self._texts.values() if text.exclusion not in self._matched)
+        for exclusion in {text.exclusion for text in texts if not is_json_lines(Path(text.location))}:
+            logger.warning("%s no longer matches a path; if its directory has moved, exclude the new path", exclusion)
 
     def check_new_patterns(self) -> None:
         """Raises SparsemergeError unless each pattern matches a path or a record. It reads as little as it can."""
