@@ -34,6 +34,10 @@ The page is rendered without its text on a transparent background, so that white
 The two lower bands also compare the band with one row above and one below, because a thick strike fills it evenly. Chromium draws the strike of a much larger word
 along its top, so the band extends to 0.85 for a glyph that is 1.4 times the page's lower quartile of sizes. That was added after the first held-out run, and quarantines one more of CUAD and one more Word file.
 
+An opaque stroke from the baseline up fills the band as a highlight does, and the overshoot of the letters below it kept them from counting as hidden.
+So a word is also doubtful if most of its letters show at most 0.3 of their height or width. On half of CUAD, a limit of 0.6 quarantined 12 more files, and 0.3 seven more, mostly for lines
+that are drawn in clipped parts. Without clipped text objects it is two more of all CUAD, which is therefore no longer held out for this rule.
+
 ## Measurements
 
 A hash of the path split the files in halves; the templates were split by directory. All of CUAD and all HTML were held out. The counts are in [docs/documents.md](../docs/documents.md#accuracy-and-speed).
@@ -41,7 +45,7 @@ Those of HTML and the times below precede the band for large glyphs.
 
 | Files | Source |
 | --- | --- |
-| PDF agreements | 726 of `applicaai/kleister-nda` (8 of 357 held-out ones), and 509 of CUAD (11, of which 2 are scans) |
+| PDF agreements | 726 of `applicaai/kleister-nda` (8 of 357 held-out ones), and 509 of CUAD (13, of which 2 are scans) |
 | Word | `open-agreements/open-agreements` and `nationalarchives/tna-judgments-parser` |
 | HTML | The test pages of `mozilla/readability`, without their linked files; 172 of `sonu-gupta/tosdr-terms-of-service-corpus`; 98 of the judgments parser |
 | Scans | CUAD, and the test files of OCRmyPDF, pdfplumber and Free Law Project's doctor. The one that is read draws visible text on its image. |
