@@ -18,4 +18,4 @@ The number was chosen on its validation curve.
 | **3** | 1.286; 1.279 | 2.166; 2.170; 1.830 |
 | 4 (failed: the loss rises) | 1.296; 1.294 | 2.179; 2.238; 1.848 |
 
-**Test.** `test_a_classifier_learns_from_its_first_passes`.
+The [data weight](repeated-data.md#most-members-repeat-their-data) has replaced this divisor.

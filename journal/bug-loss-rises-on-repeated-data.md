@@ -33,7 +33,6 @@ With it, the original case gains 0.673, 0.672 and 0.673 at versions 75, 113 and 
 Classification gains from several passes, and loses 4% of its improvement. That [was later fixed](bug-classifier-learns-less.md). The five other CUAD workloads were not run again.
 The bounds follow the median member, so once most members repeat their data, the others are clipped more than before; that was not measured by itself.
 
-**Not explained.** The rises in the two [full-size runs](full-size-run.md) were not repeated, and shrinkage still [ends after 256 rounds](singular-value-shrinkage.md).
-Keeping it cost 0.026 on `long`, so `test_dominant_directions_are_damped_throughout_a_long_run` is expected to fail.
+The [data weight](repeated-data.md#most-members-repeat-their-data) has replaced this divisor.
 
-**Tests.** `test_later_passes_together_count_less_than_the_first` and `test_round_number_omits_empty_rounds`.
+**Test.** `test_round_number_omits_empty_rounds`.

@@ -30,6 +30,25 @@ version 19 than at 14, with a standard error of 0.007. The run did not pause its
 - Annealing began in round 12, and the suspended members returned in rounds 11 to 14. Two `flip` members were not suspended
   again and were saved five more times each. Neither effect was isolated.
 
+## Both rises reproduced
+
+Each is one seed of pythia-14m through a real cluster, on the middle characters of each CUAD contract.
+
+**Repeated data.** The release of that run gave every pass the full weight. With 32 members, 40 blocking rounds and about five passes, the validation loss then falls from 4.416 to 4.103 in round 12,
+and ends at 4.468. The smallest members' training loss falls 1.93 further than their test loss. With the [data weight](repeated-data.md#most-members-repeat-their-data) it falls at every evaluation, to 4.033, and that gap is 0.57.
+No hostile member is needed.
+
+**A sign flipper without a map**, as in the [rehearsal with four members](real-trainer-overhead.md#rehearsals-at-full-size). The first guess was that screening is too slow for so few members,
+but all the damage was in version 1, which moved 2.9 nats. The first bounds followed the initial learning rate, of which the divergence limit left the honest members a seventeenth.
+The assumed magnitude is now 64 times lower in the first round, and 8 times in the second, when a flipper and a missing report are still half of the roster. What is clipped stays in the residual.
+
+| Test loss after 21 rounds, from 4.381 | Before | After |
+| --- | --- | --- |
+| One of four flips | 4.550, after a validation loss of 7.68 | 4.059 |
+| All are honest | 4.042 | 4.045 |
+
+A private run keeps the former bounds, because its rounds are few and its members have a rate of their own. Neither run was repeated at full size.
+
 ## Turnaround
 
 0.1.0's load generator had a p99 of 35 to 38 s with 40 ms round trips, with median downloads of 14 to 16 s through one

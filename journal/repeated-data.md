@@ -18,7 +18,7 @@ Validation losses of the [model](compact-map.md) on `sensitive`, seed 1:
 
 Weights by contract count were not tried here, because they [lose on fresh data](minimum-updates.md#what-equal-weights-cost). The divisor is at most a quarter
 of the round number, so that a run whose members all have very little data still learns. That bound was not tuned.
-The divisor later became [the fourth power of the passes](bug-loss-rises-on-repeated-data.md).
+The divisor later became [the fourth power of the passes](bug-loss-rises-on-repeated-data.md), and then the data weight below.
 
 ## Large adapters stepped too little
 
@@ -34,3 +34,70 @@ the last two columns include the division, the shrinkage and the shorter warm-up
 | `sensitive`; `many`, which neither bound affects | 3.745; 3.298 | 3.762; 3.310 | 3.732; 3.290 | the same runs |
 
 Only 1,024 beats DiLoCo on all six, although 4,096 is better on the three language models that it affects.
+
+## Most members repeat their data
+
+**Problem.** With the fourth power, a run stopped learning once half of its members had made two passes. On 12 contracts with 8 members, the versions moved by 1e-7 nats in round 160,
+and screening suspended the four largest members 26 to 32 times each. There were two causes. The median report fell with the divisor, to 0.14 of the planned magnitude
+where fresh members had 5.8, so those were clipped and repeated themselves. And later passes counted for only a third of the first, where centralized training gains from three or four.
+
+Unless a table says otherwise, figures are validation losses of seed 1 from a model of the recipe without a cluster: the product's local training, and a port of the quantizer and the plan.
+Differences below 0.005 mean nothing. The data are the middle characters of each CUAD contract. *Small* is the two-layer model of [the results](../docs/learning.md#against-centralized-training-on-repeated-data),
+and pythia-14m has an output layer cut to 2,048 tokens. Compared runs can differ in the partition period, and in the rule for the reports, which the next table isolates.
+
+| Name | Model | Members; size spread | Rounds | Tokens of data | Passes in all | Centralized |
+| --- | --- | --- | --- | --- | --- | --- |
+| A | small | 16; 40 | 300 | 275k | 2.9 | 3.464 |
+| B | small | 16; 40 | 300 | 55k | 15 | 3.761, with 3.6 passes |
+| C | small | 3 large, and 13 with a hundredth of their data | 200 | 275k | 2.0 | |
+| D | pythia-14m | 3; 1 | 300 | 42k | 3.7 | |
+| E | small | 3; 1 | 400 | 275k | 3.1 | |
+
+### The weight of a pass
+
+`p` is a member's passes so far, and `P` those that it will make.
+
+| Weight | A | B | D | E |
+| --- | --- | --- | --- | --- |
+| `p^-4` with the plain median, as in 0.5.0 | 3.565 | 3.786 | | |
+| `p^-4` with corrected reports | 3.545 | 3.767 | 3.186 | 3.583 |
+| `(2.5 / p)^4` | 3.507 | 3.782 | | 3.500 |
+| `(1.5 / p)^2` | 3.512 | 3.762 | 3.264 | |
+| `1 / P` from the first round | 3.528 | 3.795 | 3.177 | |
+| `2 / P` | 3.508 | 3.751 | 3.252 | |
+| `1.5 / sqrt(p P)` | 3.502 | 3.749 | | |
+| **1 in the first pass, then `r / (P - 1)`**, with `r` of 1.5 (A, B), 1/3 (D) and 2 (E) | 3.512 | 3.756 | 3.196 | 3.471 |
+
+A weight that falls with `p` leaves only the largest members at the end, and the run forgets the others (B). A weight from `P` in the first pass would stall a run whose
+operator plans far more rounds than it needs, and a `Trainer` does not know how far its first pass is. The chosen rule costs up to 0.01 against the best of each column, and 0.02 on D.
+
+**No single total suits all runs.** D needs about one pass, and E at least three. The first guess was that the member count decides, and the second that the data per parameter does;
+E refutes the first, and 32 members with about D's data per parameter, who gained 0.023 from a second pass, the second. What orders all of them is how far one token moves a version, which is about
+`sqrt(parameters / tokens per round) / members`. The factor 4.5 was fitted to five such runs. On A, `r` of 1 and of 2 give the same loss. The smallest members' training loss
+falls 0.29 and 0.51 further than the validation loss, against 0.45 in centralized training. Hence the limit of 1.5.
+
+**Failed.** Making up for the lower mean weight by a larger change cost 0.012 on A: these runs are limited by noise. Also without gain on A: 0.6 or 1.4 times the change, 0.6 times the gain,
+decay 0.85 or 1, annealing over 0.95 of the run, and an exponent of 1.25 on `2 / P`.
+
+**What no weight can recover.** On A the large, slow members do not finish one pass, so the run sees 80% of the data. Centralized training on that part loses 0.022, or 4% of its improvement.
+With equal sizes the recipe reaches 3.459, and so equals centralized training.
+
+### What members report
+
+| Report of a member with the weight `w` | C | A |
+| --- | --- | --- |
+| Its statistics, as in 0.5.0 | 3.743 | 3.513 |
+| Divided by `w` | | 0.08 worse than that in a similar run |
+| None, and the leader takes the median of the fresh members | 3.614 | 3.511 |
+| Divided by the cube root of `w` | 3.616 | 3.508 |
+| **Divided by its square root, up to 3 times the planned magnitude** | 3.614 | 3.512 |
+
+**The wrong guess** was that a residual is proportional to `w`. The quantizer rounds small entries up to a whole step and takes the excess back later, so the residual is mostly rounding error, and follows the step.
+Dividing by `w` feeds that back, and the step rose to 12 times the planned magnitude. The cube root fitted real training, but on pure noise it left the bounds at 0.38 of the fresh ones with `w` of 0.1.
+The square root gives 0.71 there and too much in real training, which the upper limit removes.
+
+The median of the fresh members needs a new header, and gives the bounds to a minority that claims fresh data. The chosen rule changes no server, and the median is still the whole roster's.
+A finer step with wide bounds was rejected, because a fresh member's large levels would show in the version. For the same reason the factor is at most 8.
+
+**Costs.** Honest updates from repeated data are smaller than the bounds, so a hostile update weighs more against them than before; that was not measured.
+A member that joins late underestimates `P` at first, and each extension of a run adds weight. Both grow with the logarithm of the passes.

@@ -53,7 +53,26 @@ Mean validation losses of three seeds. *Before* is `94d8fc0`, so the gain, the r
 | Source, seed 1 | 2.635 in 1,800 s | 2.634 in 1,650 s |
 
 On `long`, shrinkage led until about round 280 and then fell behind. The probable cause is bias: the filter depends on the batch, so it damps unusual text
-more than common text. That was not isolated. **Shrinkage now ends after round 256**, which gives 3.576 in 12,100 s there and changes no shorter run.
-After that round, a run has no more protection against oscillation than before; long runs on source code were not measured.
+more than common text. That was not isolated. Shrinkage then ended after round 256, which gives 3.576 in 12,100 s there and changes no shorter run.
+After that round, a run had no protection against oscillation; long runs on source code were not measured.
 
 An earlier end looks better still: after round 60, seed 1 of `quick` gave 3.731 instead of 3.735. That is one run, so it is not the default.
+
+## Damping for the whole run
+
+The cost appears at the end of a run, and the protection is needed at the full gain. Validation losses of seed 1 from the [model](repeated-data.md#most-members-repeat-their-data),
+with pythia-14m, 24 members, 700 rounds and 2.8M tokens of CUAD. The curve's point is from a quarter of the validation split.
+
+| Shrinkage | Round 261 | End |
+| --- | --- | --- |
+| Until round 150, which stands for the 256 of a longer run | 2.780 | 2.657 |
+| In every round | 2.746 | 2.667 |
+| **Its strength is the square of the annealing** | 2.746 | 2.662 |
+| The sixth power | 2.746 | 2.661 |
+| The square, and the delta keeps its size | 2.763 | 2.662 |
+| In every round, with a filter from the member's earlier deltas, which has no bias | 2.762 | 2.661 |
+| The square, with a filter from the earlier deltas and this one | 2.751 | 2.661 |
+
+The square recovers half of the cost and needs no state. The sixth power would leave almost no damping at half of the gain, and that gain alone did not help on source code.
+An unbiased filter did not remove the cost either, so bias is not its only cause. On the two-layer model, in 1,200 rounds, shrinkage in every round cost 0.002.
+`long` was not run again; by this table it loses about 0.01.
