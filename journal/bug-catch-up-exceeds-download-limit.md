@@ -1,4 +1,4 @@
-# Catch-up in the shortest rounds sometimes exceeds its download limit (open)
+# Catch-up in the shortest rounds sometimes exceeds its download limit
 
 **Finder.** A full CI run.
 
@@ -12,3 +12,5 @@ The groups may have had unequal load, so this does not show that it helps.
 **Probable cause.** The bytes depend on how many versions appear during the download, and so on the machine's speed.
 
 **Decision.** No fix was attempted. The test's limit and workload are unchanged.
+
+**Fixed** later; see [catch-up.md](catch-up.md#rounds-that-end-before-their-plan).

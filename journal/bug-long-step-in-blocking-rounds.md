@@ -1,4 +1,4 @@
-# A trainer whose step exceeds a blocking round is never saved (open)
+# A trainer whose step exceeds a blocking round is never saved
 
 **Found by** a developer of pipelined rounds, who narrowed the definition of a live member instead.
 
@@ -17,3 +17,5 @@ after independent models had tested it:
 **Test.** `TestTrainerWhoseStepExceedsABlockingRoundIsSaved` is expected to fail.
 
 **Second reader.** An independent model found that the test now asks only for one saved update in 10 rounds, which is the promise and suits an expected failure; after a fix it should again require a second one.
+
+**Fixed** later; see [round-length.md](round-length.md#steps-that-outlast-a-blocking-round).

@@ -127,3 +127,27 @@ up to 6 s in another benchmark on that machine, so the load is the probable caus
 A stall of the whole machine ended three more runs at 40M, and spoiled the returning phase of three at 4M with s = 0.63, whose new members were saved after 474 to 486 s.
 
 **Wrong guess.** More members gave smaller deltas, because the partition period grows with their count. The benchmark now sets it to 1.
+
+## Rounds that end before their plan
+
+`TestCatchUpOnTheSlowestLinkStaysWithinTheLimitInTheShortestRounds` [sometimes exceeded](bug-catch-up-exceeds-download-limit.md) its limit of 2.34 D. Its other members upload at once,
+so a round lasts as long as the machine needs, whatever was planned. A delta takes 0.63 s on the link, and a planned round with its reservation 1.1 s.
+
+**Wrong guess:** that more load makes it worse. Twelve copies on five cores had rounds of 2.5 s and needed 1.0 D. The cause is a narrow band of rounds of 0.7 to 0.8 s. There s is 0.8 to 0.9, and the agent
+asked for the planned length only above 0.9, where the least possible download is already 2.15 D. Manifests and the last whole deltas add about 0.2 D.
+
+| Option | |
+| --- | --- |
+| Always take reservations during a catch-up | Not built: every round lasts 110%, also for a fast link |
+| Take them whenever rounds are shorter than planned | Not built: ordinary rounds end near their target, on either side |
+| **Take them above s = 0.8, the share that the plan promises** | Chosen. The pause still needs two measurements above 0.9 |
+
+The unchanged test, mostly in alternating runs of one to four copies on five cores, beside simulations or a full test run:
+
+| | Runs | Failures | Above 1.5 D | Largest download |
+| --- | --- | --- | --- | --- |
+| Before | 53 | 0 | 8 | 2.05 D |
+| After | 47 | 0 | 0 | 1.49 D |
+
+**The failure itself was not reproduced**, because the load seldom stays in the band for a whole download. Three runs of the same workload that did stay there needed 1.89, 2.02 and 2.18 D
+before the change, and in the last two the rounds never got their planned length during the download. By the formula, a share just below 0.8 can still need about 1.9 D.

@@ -33,3 +33,21 @@ Calculated for 400 members and 40M parameters, with rounds of 15 s in place of 7
 | Regression pause, 3 evaluated versions | 45 s or more | kept: the noise is per version |
 | 32 state marks, 10 key rotations and 8 logged refusals per member and version | one hostile member can add 5 times as many audit records a day | kept: an honest member needs them per round |
 | Manifests, 110 bytes per saved update | 150 MB a day, and 0.4 MB in each snapshot | kept |
+
+## Rounds that wait for their quorum
+
+With 4 of 8 trainers stopped, one round waited for its deadline, and a run showed "11m22s of 3m0s trained".
+
+| Option | |
+| --- | --- |
+| Count at most three times the planned or the recent length | Built first. It also undercounted the first rounds of a run whose steps are slower than planned: 36 s of 47 s |
+| Count every round at its planned length | Not built: a run with slow steps or servers would outlast its duration many times |
+| **A round that closes at its deadline counts its planned length, and time after 110% of it counts only with a quorum in contact** | Chosen. The second rule covers a member that returns shortly before the deadline |
+
+Such a run now trains for its duration, but takes one deadline for each remaining round.
+
+## Steps that outlast a blocking round
+
+An [earlier attempt](bug-long-step-in-blocking-rounds.md) took an update from the residual after two missed rounds, which punctual members also miss at a low quorum. The agent now does so only
+after an expired reservation, and only while its trainer has a task, so no punctual or idle trainer loses one. In one private run of 20 rounds planned at 1 s, with real trainers,
+a member with steps of 5 s delivered 5 deltas and was saved 8 times, and its privacy ledger stayed valid.

@@ -33,7 +33,7 @@ Two changes shorten the detection. A member that is saved in every round was oft
 cosines limits it in round 7 instead of suspending it in round 10. Adding the repetition to the opposition suspends it in round 5 or 6. Added linearly, its noise raised
 the synthetic false alarms from 0.8% to 1.3%, so it is squared. A repetition allowance that starts near 0 was as fast, but limited up to 8% of honest members in the replay below.
 
-[The final figures](../docs/screening.md#small-rosters) are of commit `4fdcad4`, with later step sizes. With the step sizes of this entry, the test split's means were 0.88 for
+[The final figures](screening-without-suspensions.md#attacks) are of commit `4fdcad4`, with later step sizes. With the step sizes of this entry, the test split's means were 0.88 for
 one of five (ceiling 0.93) and 0.78 for two (0.87). Flippers are still suspended only in rounds 5 to 12 among five. The rows with `attack=absent` are the oracle's, which is not in the
 simulator: it runs `attack=empty`, and `member suspend` after the attackers' first submission.
 
