@@ -15,8 +15,8 @@ or none. None of 11,646 requests with an invalidated key or invitation was accep
 Another was a `stale` update whose resend got `bad_signature` after a reinvitation, as the protocol states; the checker now allows that case.
 
 **What the deleted tests showed.** The record missed the one real fault, because all of its members were there from version 0. The property test of the earlier tally,
-ported to the paired evaluation, showed that [a minority could freeze the best version](paired-evaluation.md). Four rules of that evaluation could be removed without
-a failure of any unit test, and a new kind of fault had changed every seed's schedule. The tests and the schedules are restored.
+ported to the paired evaluation, showed that [a minority could freeze the best version](paired-evaluation.md). Five rules of that evaluation could be removed without
+a failure of any unit test, and a new kind of fault had changed every seed's schedule. The schedules are restored, and so are the tests of four of those rules.
 
 **Costs that remain.**
 
