@@ -20,9 +20,14 @@ model-written, and both were seen while choosing among the rows. Counts are gree
 | The same, with a map that is calibrated on half conversations | 2.634 | 0.11 | 0.14 | 15, 15 | 14, 15 | 59 | 0.57 |
 | Shrinkage above 0.05, greedy conversations | 2.667 | 0.08 | 0.11 | 9, 15 | 14, 16 | 54 | 0.29 |
 | **Shrinkage above 0.05, sampled conversations, openings** | 2.666 | 0.08 | 0.05 | 15, 16 | 16, 15 | 62 | 0.23 |
+| **The same, repeated** | 2.679 | 0.07 | 0.03 | 11, 15 | 14, 16 | 56 | 0.28 |
+| The same code without conversations | 2.686 | 0.55 | 0.59 | 3, 3 | 8, 9 | 23 | 2.63 |
 
-The last two rows also have later changes to the recipe. The drafts share one form, so they tend to fail together, and one run cannot
-separate the effect of the openings from chance.
+The last four rows also have later changes to the recipe. A third run of the released design, with eight trainers, 36 rounds and other unseen prompts, gave 13, 15 and 15, 16.
+
+**The goal is met for the loss (1.02 and 1.07 of the improvement) and at temperature 0.7, and missed for greedy decoding:** 15, 11 and 13 drafts.
+The drafts share one form, so they tend to fail together, and the effect of the openings is within that noise. Halving the divergence from 0.15 did not help.
+Untried: rehearsing on the adapter's own greedy answers, which would reach the loops themselves but makes members generate text.
 
 ## Decisions
 
@@ -46,4 +51,4 @@ separate the effect of the openings from chance.
 ## Not measured
 
 Larger models, long runs and many members. With less noise, more of the divergence is real learning, so shrinkage will cost loss there; `answer_divergence` sets that trade.
-The damage measure finds broken models, but not a loop on one form of prompt: it gave 0.29 to the run with 9 of 16 greedy drafts.
+The damage measure finds broken models, but not a loop on one form of prompt: it gave under 0.3 to the runs with 9 and 11 of 16 greedy drafts.
