@@ -47,6 +47,14 @@ func TestEvaluationWaitEnds(t *testing.T) {
 	}
 }
 
+func TestMemberWithItsOwnBudgetIsNotAwaitedAfterItsReport(t *testing.T) {
+	run, readiness := createFinishedRun(), map[uint32]protocol.Readiness{1: protocol.ReadinessPreparing}
+	for version, isOver := range []bool{false, true} {
+		run.Evaluation.AddScore(1, protocol.Evaluation{Version: uint32(version), Loss: 2, BaseLoss: 3, IsPublic: true})
+		require.Equal(t, isOver, new(evaluationWait).addPoll(time.Second, run, readiness))
+	}
+}
+
 func TestPauseOfTheReplicaDoesNotEndTheEvaluationWait(t *testing.T) {
 	require.False(t, new(evaluationWait).addPoll(time.Hour, createFinishedRun(0), nil))
 }

@@ -116,9 +116,11 @@ func (c Comparison) SelectResult(lastVersion uint32) (version uint32, isDecided 
 	return c.BestVersion, counts[voteReject] > 0 && 2*counts[voteReject] >= len(c.Reports)
 }
 
-// HasVoted reports whether member has accepted or rejected lastVersion.
+// HasVoted reports whether member has accepted or rejected lastVersion, or has abstained with a loss that does not count.
 func (c Comparison) HasVoted(member, lastVersion uint32) bool {
-	return c.castVote(c.Reports[member], lastVersion, getResultTolerance) != voteMissing
+	report := c.Reports[member]
+	_, hasVersion := report.Scores[lastVersion]
+	return (hasVersion && !c.hasRelevantLoss(report)) || c.castVote(report, lastVersion, getResultTolerance) != voteMissing
 }
 
 // FindMissingVersion returns a version of which member needs a score in order to vote. finalVersion is nil until the run
