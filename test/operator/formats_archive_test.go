@@ -81,9 +81,10 @@ func TestWriteStoredFormats(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, run.Version, held.Version)
 	s.runCommand("evidence", evidencePath)
-	events := s.listAuditEvents()
+	events, exportFlags := s.listAuditEvents(), []string{"--last"}
 	expected := storedState{
-		Run: run.ID, Version: run.Version, Values: s.computeExportDigest(), Audit: computeEventsDigest(events), AuditRecordCount: len(events),
+		Run: run.ID, Version: run.Version, Values: s.computeExportDigest(exportFlags), ExportFlags: exportFlags,
+		Audit: computeEventsDigest(events), AuditRecordCount: len(events),
 		Manifest: runJSON[evidence.Summary](s, "verify", evidencePath, "--directory", outboxMemberPath).Manifest,
 	}
 

@@ -51,6 +51,8 @@ type storedState struct {
 	Manifest digest.Digest  `json:"manifest"`
 	// Values is the digest of the version's float32 values.
 	Values digest.Digest `json:"values"`
+	// ExportFlags select that version. From 0.6.0 on, a version without votes is not the result.
+	ExportFlags []string `json:"export_flags"`
 	// Audit is the digest of the events of the first AuditRecordCount audit records.
 	Audit            digest.Digest           `json:"audit"`
 	AuditRecordCount int                     `json:"audit_record_count"`
@@ -126,7 +128,7 @@ func (s shell) checkStoredState(expected storedState) {
 	run := s.getRun()
 	require.Equal(s.t, expected.Run, run.ID)
 	require.Equal(s.t, expected.Version, run.Version)
-	require.Equal(s.t, expected.Values, s.computeExportDigest())
+	require.Equal(s.t, expected.Values, s.computeExportDigest(expected.ExportFlags))
 	events := s.listAuditEvents()
 	require.GreaterOrEqual(s.t, len(events), expected.AuditRecordCount)
 	require.Equal(s.t, expected.Audit, computeEventsDigest(events[:expected.AuditRecordCount]))
@@ -210,8 +212,8 @@ func (s shell) readStoredMember(name string) storedMember {
 	}
 }
 
-func (s shell) computeExportDigest() digest.Digest {
-	s.runCommand("export", "exported")
+func (s shell) computeExportDigest(flags []string) digest.Digest {
+	s.runCommand(append([]string{"export", "exported"}, flags...)...)
 	return digest.ComputeSHA256(weights.ViewBytes(s.readAdapter("exported")))
 }
 
