@@ -63,3 +63,35 @@ for 400 voters and 11 ms for 4,000, on a loaded machine.
 
 **Upgrade.** A stored run keeps the version that 0.5.0 would export, an active one until its next round. Its best version becomes the start, because version 0
 may be deleted, and its members' baselines become their losses of that version.
+
+## Eight real trainers with an instruction-tuned model
+
+Eight `sparsemerge-train --follow` processes, with one CPU thread each, trained SmolLM2-135M-Instruct (rank 32, 4 sequences of 256 tokens) on 22 to 120 CUAD contracts each.
+Three `run continue` followed the first run, with `deadline_seconds` 40 and a number of rounds. The other settings were the defaults, and each run was made once.
+The test loss is that of one 256-token passage from each of 50 other contracts, in float32 through PEFT. The counts are answers that end within 200 tokens,
+of 16 one-sentence drafting prompts and of 16 other prompts, none of them rehearsed.
+
+| Run | Trainers | Result |
+| --- | --- | --- |
+| 1: 10 minutes, 36 rounds | All | Version 36 |
+| 2: 20 rounds | 4 stopped after 8 rounds | Undecided: `export` refused, and no member's adapter changed. Within a minute of the restart of the 4, version 22 was rejected, and the result was the start |
+| 3: stopped at version 7 | 4 stopped after 4 rounds | Undecided. `run continue` took 38 s, and began at the start |
+| 4: 6 rounds | The 4 restarted during the run | Version 6 was rejected, and the result was the start |
+
+| Adapter | Test loss | Ended, greedy | Ended, temperature 0.7 |
+| --- | --- | --- | --- |
+| None | 3.026 | 15 and 15 | 16 and 15 |
+| The result of runs 1, 2 and 4, from `export` and from each member | 2.733 | 13 and 15 | 15 and 16 |
+| The rejected version 22 of run 2 | 2.705 | 13 and 16 | 14 and 16 |
+
+No delivered adapter had a higher loss than its run's start. The eight members' files were identical, and within 8e-6 of the export. No weight was limited.
+The first run added two greedy answers that repeat a phrase without end, which `damage` does not detect.
+
+**A small gain was discarded.** Version 22 was better than its start by 0.028, and by 0.014 on a second passage of each contract (standard errors 0.007), but five members found it
+worse, by 0.004 to 0.054. One CPU thread evaluates about 700 tokens of this model, and the difference varies by 0.05 between passages. So eight such members cannot
+resolve 0.02 nats, in either direction. Version 6 of run 4 was worse by 0.045 (standard error 0.007), and all eight rejected it.
+
+**Evaluations are rare on a CPU.** They take at most 2% of the time, so the best version of run 1 stayed version 1 until its end. A rejection would have discarded the whole run.
+
+**Damage.** With the rehearsal disabled, six trainers took a two-layer chat model from a test loss of 9.28 to 5.90, and from 16 ended answers to 0. The run paused itself at version 7.
+`export` and the members delivered version 1, which ends 16.
