@@ -83,6 +83,29 @@ func TestLossPrecedesTheRequestForTheResultAfterALongOutage(t *testing.T) {
 	})
 }
 
+// A finished run has no descriptor, and a coordinator of 0.5.0 signs no disclosure.
+func TestLossNeedsThePrivacyOfTheFirstRunInTheTrainersView(t *testing.T) {
+	private := protocol.Disclosure{MinimumUpdates: 4, Privacy: protocol.Privacy{Epsilon: 3, Delta: 1e-7}}
+	for name, offer := range map[string]*protocol.Disclosure{"no disclosure": nil, "contradicting disclosure": &private} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newOutageFixture(t, 0)
+				require.NoError(t, writeFirstRun(f.directory, firstRun{Disclosure: private}))
+				view := client.View{View: protocol.View{Run: f.run, RunState: protocol.RunFinished}, Offer: offer}
+				f.view.Store(&timedView{View: view})
+				request := EvaluationRequest{Run: f.run, Evaluation: protocol.Evaluation{Version: 1, Loss: 2, BaseLoss: 3}}
+				require.ErrorContains(t, f.forwardEvaluation(t.Context(), request), "maximum_epsilon = inf")
+				require.Empty(t, f.requestNames)
+
+				view.Privacy = private.Privacy
+				f.view.Store(&timedView{View: view})
+				f.submitLoss()
+				require.Equal(t, []string{"evaluations"}, f.requestNames)
+			})
+		})
+	}
+}
+
 func TestRestrictionCancelsALossAndFailsOneRequestForTheResult(t *testing.T) {
 	for _, name := range []string{pendingScanFileName, discardRequestFileName} {
 		synctest.Test(t, func(t *testing.T) {

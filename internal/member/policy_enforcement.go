@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -47,6 +48,12 @@ func listDisclosures(view client.View) (disclosures []protocol.Disclosure) {
 		disclosures = append(disclosures, view.Round.GetDisclosure())
 	}
 	return disclosures
+}
+
+// listCheckedDisclosures adds one that has only the trainer's privacy, which decides whether a loss is of held-out
+// contracts. A finished run asks for losses too, but has no descriptor and need not have a disclosure.
+func listCheckedDisclosures(view client.View) []protocol.Disclosure {
+	return append(listDisclosures(view), protocol.Disclosure{Run: view.Run, MinimumUpdates: math.MaxInt32, Privacy: getTrainerPrivacy(view)})
 }
 
 // evaluatePolicy returns nil if the member in directory accepts the run.
@@ -101,7 +108,7 @@ func (a *agent) findRefusal(view *timedView) (*PolicyRefusal, error) {
 	}
 	disclosures := current.Run.RefusedDisclosures
 	if view != nil && view.Run == current.Run.ID {
-		disclosures = listDisclosures(view.View)
+		disclosures = listCheckedDisclosures(view.View)
 	}
 	loaded, configError := readConfigFile(a.directory)
 	first, firstError := readFirstRun(a.directory)
@@ -170,7 +177,7 @@ func (a *agent) publishDecision(ctx context.Context) error {
 	}
 	var refused []protocol.Disclosure
 	if refusal != nil {
-		refused = listDisclosures(view.View)
+		refused = listCheckedDisclosures(view.View)
 	}
 	if !slices.Equal(refused, run.RefusedDisclosures) {
 		err = a.changeState("policy", func(next *state) []LedgerRecord {
@@ -203,7 +210,7 @@ func checkRunPolicy(directory string, loaded Config, view client.View, encodedSp
 		return Finding{Check: "policy", Severity: SeverityFailure, Detail: err.Error()}
 	}
 	check, disclosures := policyCheck{Policy: loaded.Policy, firstRun: cmp.Or(first, inferFirstRun(directory, &current.Run, view))}, listDisclosures(view)
-	if refusal := evaluatePolicy(directory, check, current, subject, disclosures); refusal != nil {
+	if refusal := evaluatePolicy(directory, check, current, subject, listCheckedDisclosures(view)); refusal != nil {
 		return Finding{Check: "policy", Severity: SeverityFailure, Detail: refusal.Cause, Fix: refusal.Fix}
 	}
 	detail := fmt.Sprintf("accepts base model %s, objective %s", quoteText(subject.BaseModel), quoteText(subject.Objective))

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
 )
@@ -32,14 +33,18 @@ type RunDescription struct {
 
 func (a *agent) getRunTerms(run *runState, view *timedView) RunTerms {
 	terms := RunTerms{SpecificationPath: a.getSpecificationPath(run), Rounds: view.Rounds, ContractCount: view.Member.ContractCount}
-	privacy := view.Privacy
-	if view.Round != nil {
-		privacy = view.Round.Privacy
-	}
-	if privacy.IsRequired() {
+	if privacy := getTrainerPrivacy(view.View); privacy.IsRequired() {
 		terms.Privacy = &privacy
 	}
 	return terms
+}
+
+// getTrainerPrivacy returns the privacy that the trainer is told to apply.
+func getTrainerPrivacy(view client.View) protocol.Privacy {
+	if view.Round != nil {
+		return view.Round.Privacy
+	}
+	return view.Privacy
 }
 
 // describeRun returns nil until the agent has the specification of a current run other than previousID, and its status
