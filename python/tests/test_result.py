@@ -191,3 +191,5 @@ def test_member_with_its_own_epsilon_reports_only_the_public_loss(consortium, ba
     assert losses.keys() == {0, 1}
     assert member.result_version is None, "a loss on public text is no vote in a run without privacy"
     assert losses[0] == pytest.approx(compute_public_loss(model, probe_tokens), rel=1e-4)
+    last_model = load_export(consortium, base_directory, flags=["--last"]).eval()
+    assert losses[0] != losses[1] == pytest.approx(compute_public_loss(last_model, probe_tokens), rel=1e-4)

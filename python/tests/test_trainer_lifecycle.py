@@ -80,6 +80,26 @@ def test_restart_delivers_the_replaced_run_and_only_a_new_start_joins_the_next(
     check_result(archived_directory, export_directory)
 
 
+def test_restart_keeps_the_adapter_if_the_replaced_run_is_undecided(consortium, adapter_directory, contracts_directory):
+    directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=1)
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 0
+    export_directory = consortium.export_adapter()
+    consortium.create_run(adapter_directory, rounds=10_000)
+    drop_reports = "def interrupt(*arguments): pass"
+    target = ("agent.client", "AgentClient.report_evaluation")
+    trainer = start_patched_trainer(consortium, contracts_directory, *target, drop_reports)
+    wait_for_trainer(trainer, lambda: consortium.get_run()["version"] >= 2)
+    trainer.kill()
+    consortium.run_command("run", "stop")
+    consortium.create_run(adapter_directory, rounds=2)
+
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 0
+    assert "undecided" in consortium.read_log("firm")
+    assert consortium.get_run()["version"] == 0
+    check_result(directory / "adapter", export_directory)
+
+
 def test_undecided_result_replaces_no_adapter(consortium, adapter_directory, contracts_directory):
     directory = consortium.enroll_member("firm")
     consortium.create_run(adapter_directory, rounds=1)
