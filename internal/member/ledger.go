@@ -26,8 +26,8 @@ const (
 	EventReturned LedgerEvent = "returned"
 	// EventLost declares the residual and the outbox lost, and sets both to zero.
 	EventLost LedgerEvent = "lost"
-	// EventDiscarded sets the residual to zero, because the member has withdrawn contracts or asked for privacy, or
-	// because screening has suspended it.
+	// EventDiscarded sets the residual to zero, because the member has withdrawn contracts or asked for privacy.
+	// Before release 0.6.0, a suspension by screening was a further cause.
 	EventDiscarded LedgerEvent = "discarded"
 	// EventRetired discards the residual and the outbox of a run that a later run has replaced.
 	EventRetired LedgerEvent = "retired"

@@ -86,7 +86,7 @@ type RunSettings struct {
 	VersionRetention   uint32 `json:"version_retention"   toml:"version_retention"` // in trained rounds
 	PayloadRetention   uint32 `json:"payload_retention"   toml:"payload_retention"` // in trained rounds
 
-	// Screening suspends members whose updates persistently oppose the others', and limits those that repeat.
+	// Screening limits the weight of members whose updates persistently oppose the others' or repeat.
 	Screening bool             `json:"screening" toml:"screening"`
 	Learning  LearningSettings `json:"learning"  toml:"learning"`
 	Privacy   Privacy          `json:"privacy,omitzero" toml:"privacy"`
