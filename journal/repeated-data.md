@@ -99,5 +99,21 @@ The square root gives 0.71 there and too much in real training, which the upper 
 The median of the fresh members needs a new header, and gives the bounds to a minority that claims fresh data. The chosen rule changes no server, and the median is still the whole roster's.
 A finer step with wide bounds was rejected, because a fresh member's large levels would show in the version. For the same reason the factor is at most 8.
 
+### Through a real cluster
+
+Test losses of seed 1, with the same sampling. *Before* is 0.5.0, whose screening suspended 4 to 6 honest members in each of the first four. No honest member is limited now.
+
+| Workload | Before | After | Centralized |
+| --- | --- | --- | --- |
+| The 12 contracts above, seed 2; before sampled with replacement | 3.964 | 3.934 | |
+| pythia-14m, as in [the results](../docs/learning.md#against-centralized-training-on-repeated-data) | 3.872 | 3.802 | 3.792 |
+| Small | 3.550 | 3.474 | 3.421 |
+| Small, less data | 3.666 | 3.590 | 3.584 |
+| `labels`; before sampled with replacement | 1.279 | 1.227 | |
+| No repetition: the small model on all of CUAD, with sizes that span 4x, for 400 rounds | 3.374 | 3.374 | |
+| No repetition: `quick` for 1,610 s; before sampled with replacement | 3.670 | 3.669 | |
+
+The first two and `labels` precede the [damping for the whole run](singular-value-shrinkage.md#damping-for-the-whole-run). The other five CUAD workloads were not run again.
+
 **Costs.** Honest updates from repeated data are smaller than the bounds, so a hostile update weighs more against them than before; that was not measured.
 A member that joins late underestimates `P` at first, and each extension of a run adds weight. Both grow with the logarithm of the passes.
