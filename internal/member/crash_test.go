@@ -107,8 +107,12 @@ func runCrashScenario(t *testing.T, m *testMember, proxy *testProxy, step string
 		logName := fmt.Sprintf("%s-version_delta-%d.bin", m.cluster.run, version)
 		entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == logName })
 	}
+	// Only an update without a delta extends the residual's log.
+	entryCount := len(entries)
+	entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return strings.Contains(entry.Name(), "-residual_change-") })
+	require.LessOrEqual(t, entryCount-len(entries), m.countEvents(member.EventSelected))
 	require.LessOrEqual(t, len(entries), 5,
-		"expected, besides the last delta and the held version's log, at most a specification, a residual, two versions and a start: %v", entries)
+		"expected, besides the last delta and the logs, at most a specification, a residual, two versions and a start: %v", entries)
 }
 
 // A pipelined agent stores its residual and its version as logs. Round 3 appends to both; a checkpoint replaces the

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -315,27 +317,45 @@ func (m *testMember) readLedger() member.Ledger {
 }
 
 // checkConservation recomputes the residual from the trainer's deltas since the last declared loss and from the cluster's
-// manifests and saved updates. It takes nothing from the agent but the residual that it compares.
+// manifests and saved updates. It takes from the agent only the residual that it compares, and the order of each delta and
+// the updates that the agent has sent while it awaited that delta.
 func (m *testMember) checkConservation() {
 	m.t.Helper()
-	var firstRound, lastRound uint32 = math.MaxUint32, 0
-	for round := range m.deltaSeeds {
-		firstRound, lastRound = min(firstRound, round), max(lastRound, round)
-	}
-	m.cluster.waitForVersion(lastRound)
-	m.waitForStatus("the outbox is empty", func(status member.Status) bool { return status.OutboxRound == 0 })
-	expected := history.NewLedger(m.cluster.parameterCount)
-	for round, version := firstRound, m.cluster.getVersion(); round <= version; round++ {
-		manifest := m.getManifest(round)
-		if seed, isAccepted := m.deltaSeeds[round]; isAccepted {
-			expected.AddDelta(manifest.Plan, generateValues(m.cluster.parameterCount, seed))
+	deltaRounds := slices.Sorted(maps.Keys(m.deltaSeeds))
+	m.cluster.waitForVersion(slices.Max(append(deltaRounds, 0)))
+	var version, savedRound uint32
+	var snapshot member.Ledger
+	waitUntil(m.t, "the outbox is empty", func() bool {
+		version, snapshot = m.cluster.getVersion(), m.readLedger()
+		return !slices.ContainsFunc(snapshot.Outbox, func(value float32) bool { return value != 0 })
+	})
+	precedingRounds, hadOutbox, isSelected := map[uint32]uint32{}, map[uint32]bool{}, false
+	for _, record := range snapshot.Records {
+		if record.Event == member.EventAccepted {
+			precedingRounds[record.Round], hadOutbox[record.Round] = savedRound, isSelected
+		} else if record.Event == member.EventSaved && record.Run == m.cluster.run {
+			savedRound = record.Round
 		}
-		if saved, isSaved := manifest.FindUpdate(m.id); isSaved {
-			_, entries := m.readUpdate(saved)
-			expected.SubtractUpdate(manifest.Plan, saved.Weight, entries)
+		isSelected = record.Event == member.EventSelected
+	}
+	m.cluster.waitForVersion(savedRound)
+	expected, nextRound := history.NewLedger(m.cluster.parameterCount), slices.Min(append(deltaRounds, math.MaxUint32))
+	subtractUpdatesThrough := func(lastRound uint32) {
+		for ; nextRound <= lastRound; nextRound++ {
+			manifest := m.getManifest(nextRound)
+			if saved, isSaved := manifest.FindUpdate(m.id); isSaved {
+				_, entries := m.readUpdate(saved)
+				expected.SubtractUpdate(manifest.Plan, saved.Weight, entries)
+			}
 		}
 	}
-	require.NoError(m.t, expected.CompareResidual(m.readLedger().Residual))
+	for _, round := range deltaRounds {
+		subtractUpdatesThrough(max(round-1, precedingRounds[round]))
+		expected.HasOutbox = hadOutbox[round]
+		expected.AddDelta(m.getManifest(round).Plan, generateValues(m.cluster.parameterCount, m.deltaSeeds[round]))
+	}
+	subtractUpdatesThrough(max(version, savedRound))
+	require.NoError(m.t, expected.CompareResidual(snapshot.Residual))
 }
 
 func (m *testMember) readUpdate(saved protocol.SavedUpdate) (protocol.UpdateHeader, codec.Entries) {
