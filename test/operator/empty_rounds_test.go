@@ -35,7 +35,7 @@ func TestResentUpdateFarBelowTheOthersIsSaved(t *testing.T) {
 	firms := c.inviteFirms(3)
 	c.writeAdapter("initial")
 	c.createRun("initial", "minimum_members=3", "minimum_updates=3")
-	require.Zero(t, c.submitScaledDeltas(firms, 1, 1, 1e-3))
+	require.Zero(t, c.submitScaledDeltas(firms, 1, 1, 1e-5))
 	require.Equal(t, 3, c.submitScaledDeltas(firms, 0, 0, 0))
 }
 

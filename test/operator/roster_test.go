@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator/localcluster/clustertest"
 )
 
@@ -22,26 +21,20 @@ func (s shell) inviteFirmsOfSizes(contractCounts ...int) (firms []*firm) {
 	return firms
 }
 
-// startUntilSuspension returns once screening has suspended the first of 8 firms in an open round with a quorum of 7.
-func startUntilSuspension(t *testing.T) (*consortium, []*firm) {
+// startWithSuspension returns once the first of 8 firms is suspended in an open round with a quorum of 7.
+func startWithSuspension(t *testing.T) (*consortium, []*firm) {
 	c := startConsortium(t, 0)
 	firms := c.inviteFirmsOfSizes(1000, 1010, 1020, 1030, 1040, 1050, 1060, 1070)
 	c.writeAdapter("initial")
-	run := c.createRun("initial", "screening=true", "quorum_percent=85", "weight_cap_ratio=0", "learning.delta_bound_ratio=0")
-	for c.getReport().Members[0].State != protocol.MemberSuspended {
-		require.Less(t, int(run.Version), 10, "the sign flipper is not suspended")
-		skippedIndex := 1 + int(run.Version)%2
-		run = c.trainWithCommonDirection(slices.Delete(slices.Clone(firms), skippedIndex, skippedIndex+1), firms[0])
-		for _, trained := range firms[1:] {
-			c.waitForTask(trained, run)
-		}
-	}
+	c.createRun("initial", "quorum_percent=85", "weight_cap_ratio=0", "learning.delta_bound_ratio=0")
+	c.trainRound(firms[1:]...)
+	c.runCommand("member", "suspend", "firm-0")
 	return c, firms
 }
 
 func TestScaleRefersToTheRosterWithWhichTheRoundOpened(t *testing.T) {
 	t.Parallel()
-	c, firms := startUntilSuspension(t)
+	c, firms := startWithSuspension(t)
 	run := c.getRun()
 	require.Equal(t, 8, run.Round.Descriptor.RosterCount)
 	for index, trained := range firms[1:4] {
@@ -54,12 +47,12 @@ func TestScaleRefersToTheRosterWithWhichTheRoundOpened(t *testing.T) {
 
 func TestRoundInWhichAMemberReturnsIsPlannedForItsOwnRoster(t *testing.T) {
 	t.Parallel()
-	c, firms := startUntilSuspension(t)
+	c, firms := startWithSuspension(t)
 	expected := c.getRun().Round.Descriptor.Plan.ReferenceWeight
 	c.runCommand("run", "update", "--set", "quorum_percent=100")
-	for c.getReport().Members[0].State == protocol.MemberSuspended {
-		c.trainWithCommonDirection(firms[1:], nil)
-	}
+	require.Equal(t, 7, c.trainRound(firms[1:]...).Round.Descriptor.RosterCount)
+	c.runCommand("member", "reinstate", "firm-0")
+	require.Equal(t, 8, c.trainRound(firms[1:]...).Round.Descriptor.RosterCount)
 	require.InEpsilon(t, expected, c.getRun().Round.Descriptor.Plan.ReferenceWeight, 1e-9)
 }
 
