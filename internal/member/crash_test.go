@@ -107,10 +107,18 @@ func runCrashScenario(t *testing.T, m *testMember, proxy *testProxy, step string
 		logName := fmt.Sprintf("%s-version_delta-%d.bin", m.cluster.run, version)
 		entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == logName })
 	}
-	// Only an update without a delta extends the residual's log.
-	entryCount := len(entries)
+	// Each update without a delta extends the residual's log, and each delta replaces that by a checkpoint.
+	entryCount, logLength := len(entries), 0
+	for _, record := range m.readLedger().Records {
+		switch record.Event {
+		case member.EventAccepted:
+			logLength = 0
+		case member.EventSelected:
+			logLength++
+		}
+	}
 	entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return strings.Contains(entry.Name(), "-residual_change-") })
-	require.LessOrEqual(t, entryCount-len(entries), m.countEvents(member.EventSelected))
+	require.LessOrEqual(t, entryCount-len(entries), logLength)
 	require.LessOrEqual(t, len(entries), 5,
 		"expected, besides the last delta and the logs, at most a specification, a residual, two versions and a start: %v", entries)
 }
