@@ -47,8 +47,8 @@ Ending limits at once would release attackers in any round whose step is too coa
 
 ## Attacks
 
-[docs/screening.md](../docs/screening.md#results) has the table. Its five runs are of one commit, `ebcb40b`. Each took about 40 core-minutes, so it has one seed and a shorter
-duration than before, and the runs of the other four attacks were stopped for lack of processor time. On the validation split the shares are 0.993 to 0.998. The longest streak of misses of an honest
+[docs/screening.md](../docs/screening.md#results) has the table. Its nine runs are of one commit, `ebcb40b`. Each took about 40 core-minutes, so it has one seed and a shorter
+duration than before. On the validation split the shares are 0.982 to 0.998. The longest streak of misses of an honest
 member was 3 to 5, and 2 without attackers; the machine was heavily overloaded, and the cause was not examined.
 
 With suspensions, three seeds of 1,520 s had left 0.987 (`bounded-flip`), 0.992 (`flip`), 0.992 (`inflate`) and 0.991 (`noise`). Small rosters were measured only with those rules, for 1,400 s
