@@ -235,6 +235,7 @@ def test_link_causes_one_scan_even_if_its_target_stays_in_the_corpus(arguments):
         mock.patch.object(Corpus, "scan_files") as scan_files,
         mock.patch.object(Corpus, "withhold_files", return_value=False),
     ):
+        monitor.close()  # If its thread found the link first, the scan would follow only after that thread's exit.
         (arguments.data / "Litigation/used.txt").symlink_to("../lease.txt")
         for _ in range(2):
             monitor.check_contracts()
