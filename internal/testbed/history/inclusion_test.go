@@ -66,7 +66,9 @@ func TestCheckerAcceptsOnlyTheDocumentedWeights(t *testing.T) {
 		"limited again":                   {[]string{limit, restore, "", limit}, 100, true},
 		"never limited":                   {[]string{""}, 100, false},
 		"a half":                          {[]string{limit}, 500, false},
-		"a fiftieth":                      {[]string{limit}, 20, false},
+		"a fiftieth":                      {[]string{limit}, 20, true},
+		"above a tenth":                   {[]string{limit}, 101, false},
+		"below a hundredth":               {[]string{limit}, 9, false},
 		"its contract count":              {[]string{limit}, 5000, false},
 		"after the restoration":           {[]string{limit, restore, ""}, 100, false},
 	} {

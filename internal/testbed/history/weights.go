@@ -7,7 +7,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-// weightLimitDivisor divides the reference weight once or twice for a member that screening has limited.
+// A limited weight lies between the reference weight divided once and twice by weightLimitDivisor.
 const weightLimitDivisor = 10
 
 // roundRange is an inclusive range of rounds.
@@ -46,14 +46,16 @@ func (c *Checker) checkWeights(manifest protocol.Manifest) (reference uint32) {
 	findUnexpected := func(reference uint32) int {
 		return slices.IndexFunc(manifest.Updates, func(update protocol.SavedUpdate) bool {
 			member := c.members[update.Member]
-			return member != nil && !slices.Contains(c.listExpectedWeights(member, manifest.Version, reference), update.Weight)
+			return member != nil && !slices.ContainsFunc(c.listExpectedWeights(member, manifest.Version, reference), func(expected weightRange) bool {
+				return expected.lowest <= update.Weight && update.Weight <= expected.highest
+			})
 		})
 	}
 	if index := slices.IndexFunc(candidates, func(reference uint32) bool { return findUnexpected(reference) < 0 }); index >= 0 {
 		return candidates[index]
 	}
 	update := manifest.Updates[findUnexpected(candidates[0])]
-	c.addViolation(WeightedSum, "member %d has weight %d in version %d, expected one of %v, and none of %d reference weights explains all updates",
+	c.addViolation(WeightedSum, "member %d has weight %d in version %d, expected one in the ranges %v, and none of %d reference weights explains all updates",
 		update.Member, update.Weight, manifest.Version, c.listExpectedWeights(c.members[update.Member], manifest.Version, candidates[0]), len(candidates))
 	return candidates[0]
 }
@@ -82,9 +84,12 @@ func (c *Checker) listReferenceWeights(round uint32) []uint32 {
 	return weights[first : first+len(weights)-fullCount+1]
 }
 
-// listExpectedWeights includes the full weight also for a limited member, which keeps it if minimum_updates needs that
-// member. The history does not show which members the leader considered to be in contact.
-func (c *Checker) listExpectedWeights(member *memberRecord, round, reference uint32) []uint32 {
+// weightRange is an inclusive range of weights.
+type weightRange struct{ lowest, highest uint32 }
+
+// listExpectedWeights includes the full weight also for a limited member, because the audit log does not show in which of
+// two rounds a limit starts or ends.
+func (c *Checker) listExpectedWeights(member *memberRecord, round, reference uint32) []weightRange {
 	full := member.Weight
 	if c.hasEqualWeights() {
 		full = reference
@@ -92,8 +97,8 @@ func (c *Checker) listExpectedWeights(member *memberRecord, round, reference uin
 		full = uint32(min(float64(full), c.config.WeightCapRatio*float64(reference)))
 	}
 	if !member.isWeightLimited(round) {
-		return []uint32{full}
+		return []weightRange{{full, full}}
 	}
-	limit := reference / weightLimitDivisor
-	return []uint32{full, min(full, max(1, limit)), min(full, max(1, limit/weightLimitDivisor))}
+	divideReference := func(divisor uint32) uint32 { return min(full, max(1, (reference+divisor/2)/divisor)) }
+	return []weightRange{{full, full}, {divideReference(weightLimitDivisor * weightLimitDivisor), divideReference(weightLimitDivisor)}}
 }
