@@ -12,6 +12,7 @@ import (
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/tcp"
 )
 
 // TransportOptions adjust how connections are made.
@@ -37,7 +38,7 @@ func NewHTTPClient(tlsConfig *tls.Config, options TransportOptions) *http.Client
 	}
 	transport.Protocols.SetHTTP1(true)
 	if transport.DialContext == nil {
-		transport.DialContext = (&net.Dialer{Timeout: 30 * time.Second}).DialContext
+		transport.DialContext = tcp.Dial
 	}
 	if options.Proxy != "" {
 		transport.Proxy = func(*http.Request) (*url.URL, error) { return url.Parse(options.Proxy) }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/tcp"
 )
 
 const (
@@ -36,7 +37,7 @@ func ServeNode(ctx context.Context, address string, credentials *identity.Creden
 			credentials.TrackConnection(secured) // The handler refuses a client that is revoked already.
 		}
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	listener, err := tcp.Listen(ctx, address)
 	if err != nil {
 		return fmt.Errorf("listen on %s: %w", address, err)
 	}

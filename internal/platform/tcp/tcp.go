@@ -1,0 +1,23 @@
+// Package tcp opens every listener and connection that may cross a wide-area network. See journal/lossy-links.md.
+//
+// It sets no socket buffer size. That would disable the kernel's automatic tuning, and limit the buffer to
+// net.core.wmem_max or rmem_max, whose defaults are far below the maximum of that tuning.
+package tcp
+
+import (
+	"context"
+	"net"
+	"time"
+)
+
+const dialTimeout = 30 * time.Second
+
+// Listen returns a listener whose connections inherit its socket options.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	return (&net.ListenConfig{Control: configureSocket}).Listen(ctx, "tcp", address)
+}
+
+// Dial has the signature of net.Dialer.DialContext.
+func Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	return (&net.Dialer{Timeout: dialTimeout, Control: configureSocket}).DialContext(ctx, network, address)
+}
