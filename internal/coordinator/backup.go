@@ -43,14 +43,15 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 		return nil, protocol.NewRefusal(protocol.CodeConflict, "the backup is from a cluster with another authority: %v", err)
 	}
 	for _, run := range state.Runs {
-		if isLost(run.Manifests[0]) {
+		blob := run.FindManifestBlob(0)
+		if isLost(blob.Digest) {
 			continue
 		}
-		content, err := c.node.ReadBlob(call.request.Context(), run.Manifests[0])
+		stored, err := c.manifests.ReadManifest(call.request.Context(), blob, 0)
 		if err != nil {
 			return nil, err
 		}
-		if _, err := protocol.ParseManifest(keys, content); err != nil {
+		if _, err := protocol.ParseManifest(keys, stored.Content); err != nil {
 			return nil, protocol.NewRefusal(protocol.CodeConflict, "the backup is from a cluster with another signing key: %v", err)
 		}
 	}

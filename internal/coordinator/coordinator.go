@@ -13,11 +13,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/coordinator/manifests"
 	"sparsemerge/internal/coordinator/mergepool"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
@@ -31,7 +31,6 @@ import (
 const (
 	// garbageCollectionPercent is low because the heap is mostly weights and payloads, which cost nothing to scan.
 	garbageCollectionPercent  = 40
-	manifestCacheSize         = 8
 	leadershipTransferTimeout = 2 * time.Second
 )
 
@@ -63,7 +62,7 @@ type coordinator struct {
 	weights      weightsCache
 	backupLeases blobLeases
 	stagedPins   stagedPins
-	manifests    *lru.Cache[digest.Digest, protocol.Manifest]
+	manifests    *manifests.Store
 	// signingKeys holds the private keys in signingKeyDirectory, by public key.
 	signingKeys  sync.Map
 	partitioning atomic.Pointer[codec.Partitioning]
@@ -111,9 +110,6 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 		Config: settings, machine: newMachine(settings.Credentials.CommitRevocations), requestDurations: newRequestDurations(), uploads: newUploadSlots(),
 		peerClient: settings.newHTTPClient(identity.RoleCoordinator), gate: quorumGate{released: make(chan struct{}, 1)},
 	}
-	if c.manifests, err = lru.New[digest.Digest, protocol.Manifest](manifestCacheSize); err != nil {
-		return nil, err
-	}
 	c.node, err = replica.OpenNode(replica.Config{
 		ID: c.Node.ID, Peers: c.Node.Coordinators, Join: c.Node.Join, ClusterID: c.Credentials.AuthorityDigest.String(),
 		DataDirectory: c.Node.DataDirectory, RuntimeDirectory: c.Node.RuntimeDirectory,
@@ -122,6 +118,9 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open replica %d: %w", c.Node.ID, err)
+	}
+	if c.manifests, err = manifests.NewStore(c.node, c.node.GetStore().GetSize); err != nil {
+		return nil, err
 	}
 	c.loadSigningKeys()
 	c.pool = mergepool.NewPool(mergepool.PoolConfig{

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"time"
 
@@ -65,10 +67,14 @@ func (c *coordinator) serveBlob(call *apiCall, name digest.Digest) error {
 		return err
 	}
 	defer file.Close()
+	serveContent(call, name, file)
+	return nil
+}
+
+func serveContent(call *apiCall, name digest.Digest, content io.ReadSeeker) {
 	call.response.Header().Set("Content-Type", "application/octet-stream")
 	call.response.Header().Set("ETag", `"`+name.String()+`"`)
-	http.ServeContent(call.response, call.request, "", time.Time{}, file)
-	return nil
+	http.ServeContent(call.response, call.request, "", time.Time{}, content)
 }
 
 func (c *coordinator) handleSpecification(call *apiCall) (any, error) {
@@ -85,14 +91,15 @@ func (c *coordinator) handleManifest(call *apiCall) (any, error) {
 	}); err != nil {
 		return nil, err
 	}
-	manifest, name, err := c.GetManifest(call.request.Context(), id, version)
+	stored, err := c.readManifest(call.request.Context(), id, version)
 	if err != nil {
 		return nil, err
 	}
-	if call.peer.Role == identity.RoleOperator || !manifest.HasDelta() {
-		return nil, c.serveBlob(call, name)
+	if call.peer.Role == identity.RoleOperator || !stored.Manifest.HasDelta() {
+		serveContent(call, stored.Digest, bytes.NewReader(stored.Content))
+		return nil, nil
 	}
-	signed, err := signMessage(c, protocol.NewManifestExcerpt(manifest, name, call.member))
+	signed, err := signMessage(c, protocol.NewManifestExcerpt(stored.Manifest, stored.Digest, call.member))
 	return protocol.ExcerptResponse{Excerpt: &signed}, err
 }
 

@@ -50,6 +50,7 @@ func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
 		{name: "upgrade state", isLeaderOnly: true, step: c.upgradeState, followsProgress: true},
 		{name: "revoke retired replicas", isLeaderOnly: true, step: c.revokeRetiredReplicas, followsProgress: true},
 		{name: "archive audit log", isLeaderOnly: true, step: c.archiveAudit},
+		{name: "archive manifests", isLeaderOnly: true, step: c.archiveManifests},
 	} {
 		group.Go(func() error {
 			c.runTask(ctx, work)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -193,7 +194,7 @@ func TestBackupEndsIfTheQuorumIsLostDuringItsWait(t *testing.T) {
 	require.NoFileExists(t, c.getPath("backup", "backup.json"))
 }
 
-// addManifests appends count blobs to the manifests of the backup's first run.
+// addManifests adds count blobs to the backup, as the manifests of runs that are too short for an archive.
 func (s shell) addManifests(count int) {
 	writeBlob := func(content string) digest.Digest {
 		name := digest.ComputeSHA256([]byte(content))
@@ -208,8 +209,14 @@ func (s shell) addManifests(count int) {
 	require.NoError(s.t, err)
 	state, err := round.ParseState(content)
 	require.NoError(s.t, err)
-	for version := range count {
-		state.Runs[0].Manifests = append(state.Runs[0].Manifests, writeBlob(fmt.Sprintf("%750d", version)))
+	template := *state.Runs[0]
+	for index := range count {
+		if index%500 == 0 {
+			run := template
+			run.ID, run.Manifests = protocol.NewRunID(), slices.Clone(template.Manifests)
+			state.Runs = slices.Insert(state.Runs, 0, &run)
+		}
+		state.Runs[0].Manifests = append(state.Runs[0].Manifests, writeBlob(fmt.Sprintf("%750d", index)))
 	}
 	content, err = state.EncodeSnapshot()
 	require.NoError(s.t, err)
@@ -219,7 +226,7 @@ func (s shell) addManifests(count int) {
 	s.writeFile("backup/backup.json", string(content))
 }
 
-// SPARSEMERGE_MANIFEST_COUNT=86400 measures a day of one-second rounds.
+// SPARSEMERGE_MANIFEST_COUNT sets the number of blobs for a measurement.
 func TestLongHistoryIsRestoredAndBackedUp(t *testing.T) {
 	t.Parallel()
 	manifestCount, err := strconv.Atoi(os.Getenv("SPARSEMERGE_MANIFEST_COUNT"))

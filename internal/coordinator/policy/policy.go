@@ -26,7 +26,7 @@ func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, pla
 	quorumCount, minimumUpdates := settings.ComputeQuorum(len(members))
 	next := &round.Round{
 		Descriptor: protocol.Descriptor{
-			Run: run.ID, Round: version + 1, BaseVersion: version, BaseManifest: run.Manifests[version],
+			Run: run.ID, Round: version + 1, BaseVersion: version, BaseManifest: run.GetLastManifest(),
 			RosterCount: len(members), QuorumCount: quorumCount, DeadlineSeconds: settings.DeadlineSeconds,
 			LocalSteps: settings.LocalSteps, Overlap: settings.Overlap, Privacy: settings.Privacy.GetRequirement(), Progress: run.GetProgress(),
 			HasUnequalWeights: !settings.HasEqualWeights(),

@@ -50,6 +50,7 @@ type Command struct {
 	Restore       *Restore       `json:"restore,omitempty"`
 	Upgrade       *Upgrade       `json:"upgrade,omitempty"`
 
+	ArchiveManifests   *ArchiveManifests   `json:"archive_manifests,omitempty"`
 	RevokeCertificates *RevokeCertificates `json:"revoke_certificates,omitempty"`
 	AddKeyEpoch        *AddKeyEpoch        `json:"add_key_epoch,omitempty"`
 	RecordConnection   *RecordConnection   `json:"record_connection,omitempty"`
@@ -109,6 +110,7 @@ func (c *Command) getOperation() operation {
 		{c.LogStateLoss != nil, c.LogStateLoss},
 		{c.CountRefusals != nil, c.CountRefusals},
 		{c.ArchiveAudit != nil, c.ArchiveAudit},
+		{c.ArchiveManifests != nil, c.ArchiveManifests},
 		{c.Restore != nil, c.Restore},
 		{c.Upgrade != nil, c.Upgrade},
 		{c.UpdateRun != nil, c.UpdateRun},

@@ -24,7 +24,7 @@ func (s *State) GetKeyEpoch() protocol.KeyEpoch {
 // ListLastManifests returns the last manifest of each run of which the current key has signed one.
 func (s *State) ListLastManifests() (manifests []protocol.ManifestReference) {
 	for _, run := range s.Runs {
-		last := protocol.ManifestReference{Run: run.ID, Version: run.GetVersion(), Digest: run.Manifests[run.GetVersion()]}
+		last := protocol.ManifestReference{Run: run.ID, Version: run.GetVersion(), Digest: run.GetLastManifest()}
 		if !slices.ContainsFunc(s.KeyEpochs, func(epoch KeyEpoch) bool { return slices.Contains(epoch.LastManifests, last) }) {
 			manifests = append(manifests, last)
 		}

@@ -26,6 +26,9 @@ func newRetained(initial protocol.BlobReference) Retained {
 
 func (r *Run) listBlobs() []digest.Digest {
 	blobs := append(slices.Clone(r.Manifests), r.Specification, r.CoordinateMap)
+	for _, blob := range r.ArchivedManifests {
+		blobs = append(blobs, blob.Digest)
+	}
 	for _, references := range []map[uint32]protocol.BlobReference{r.Retained.Checkpoints, r.Retained.Deltas} {
 		for _, reference := range references {
 			blobs = append(blobs, reference.Digest)

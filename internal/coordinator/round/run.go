@@ -29,7 +29,8 @@ type Run struct {
 	// Round is the open or closed round that follows the newest version, or nil.
 	Round *Round `json:"round,omitempty"`
 
-	// Manifests holds the digest of the signed manifest of every version, indexed by version.
+	// ArchivedManifests holds the signed manifests of the oldest versions, and Manifests the digests of all later ones.
+	ArchivedManifests []ManifestBlob        `json:"archived_manifests,omitempty"`
 	Manifests         []digest.Digest       `json:"manifests"`
 	TrainedRoundCount int                   `json:"trained_round_count"`
 	LastPublication   *protocol.Publication `json:"last_publication,omitempty"`
@@ -81,11 +82,6 @@ type Statistics struct {
 	Magnitude   float32 `json:"magnitude"`
 	Norm        float32 `json:"norm"`
 	StepSeconds float32 `json:"step_seconds,omitzero"`
-}
-
-// GetVersion returns the newest published version.
-func (r *Run) GetVersion() uint32 {
-	return uint32(len(r.Manifests) - 1)
 }
 
 // GetState returns the life-cycle state.

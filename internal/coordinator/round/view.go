@@ -42,7 +42,7 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 	if run == nil || run.Ending == protocol.RunRestored {
 		return view, nil
 	}
-	view.Run, view.RunState, view.Version, view.Manifest = run.ID, run.GetState(), run.GetVersion(), run.Manifests[run.GetVersion()]
+	view.Run, view.RunState, view.Version, view.Manifest = run.ID, run.GetState(), run.GetVersion(), run.GetLastManifest()
 	view.ProtocolLevel, view.Rounds, view.Privacy = protocol.TrainerLevel, run.GetTotalRoundCount(), run.Settings.Privacy.GetRequirement()
 	view.SlowestLinkMbit = run.Settings.SlowestLinkMbit
 	participant := run.Participants[view.Member.ID]
