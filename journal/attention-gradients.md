@@ -33,4 +33,4 @@ keeps the reference kernels. Refusing would leave the member without a remedy.
 | pythia-14m | 0.0002 | 1.03, 0.46; `--precision auto` avoids bfloat16 here |
 
 A check took 0.2 to 2.5 s on two threads of a busy machine. Both sides have the same dtype, so the check does not judge
-bfloat16 itself. No GPU was measured. The tolerance [was later lowered](bug-gradient-check-too-weak.md).
+bfloat16 itself. No GPU was measured. The tolerance [was later lowered](bugs-training.md#the-gradient-check-admitted-25-in-bfloat16-and-the-python-api-had-none).

@@ -130,7 +130,7 @@ A stall of the whole machine ended three more runs at 40M, and spoiled the retur
 
 ## Rounds that end before their plan
 
-`TestCatchUpOnTheSlowestLinkStaysWithinTheLimitInTheShortestRounds` [sometimes exceeded](bug-catch-up-exceeds-download-limit.md) its limit of 2.34 D. Its other members upload at once,
+`TestCatchUpOnTheSlowestLinkStaysWithinTheLimitInTheShortestRounds` [sometimes exceeded](bugs-transfers.md#catch-up-in-the-shortest-rounds-sometimes-exceeds-its-download-limit) its limit of 2.34 D. Its other members upload at once,
 so a round lasts as long as the machine needs, whatever was planned. A delta takes 0.63 s on the link, and a planned round with its reservation 1.1 s.
 
 **Wrong guess:** that more load makes it worse. Twelve copies on five cores had rounds of 2.5 s and needed 1.0 D. The cause is a narrow band of rounds of 0.7 to 0.8 s. There s is 0.8 to 0.9, and the agent

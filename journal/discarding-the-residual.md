@@ -6,7 +6,7 @@ stayed there too, which is why that flag was refused within a run. One mechanism
 | Question | Rejected | Chosen |
 | --- | --- | --- |
 | How the agent learns of it | A request, which arrives after a starting agent has uploaded its outbox | Files, read before each upload, task and delta. With an outbox, the trainer scans before it starts the agent |
-| The outbox | Dropping it. If the cluster had saved it, the directory would look like an old copy | Withholding it until the manifest resolves it, unless [its last byte is unsent](bug-withheld-update-stalls-round.md) |
+| The outbox | Dropping it. If the cluster had saved it, the directory would look like an old copy | Withholding it until the manifest resolves it, unless [its last byte is unsent](bugs-rounds.md#a-round-that-needs-a-withheld-update-waits-for-its-deadline) |
 | Detecting a withdrawal | One digest of the corpus, which would discard after every addition. The scan's deletions, which `--scan-only` or a rebuild would hide | The digests of the contracts at the last start of training, 8 bytes each |
 | A restore from before `--epsilon` | Counting the flag as a ledger entry. Passing it again would then hide a lost entry | Counting it as an exclusion pattern in the state mark |
 

@@ -12,4 +12,4 @@ The `--exclude` patterns are stored in the member directory. After its loss or a
 | The number of patterns ever added, in the state mark (chosen) | Refuses only while additions are missing. A service with the flags on its command line continues by itself. |
 
 Only the last was built. The operator learns that number. The agent cannot tell whether the patterns that are passed again are the lost ones,
-and a pattern counts from the first delta after it was added. [Both limits were removed later](bug-lost-restrictions.md).
+and a pattern counts from the first delta after it was added. [Both limits were removed later](bugs-restore.md#a-lost-or-restored-file-lifted-a-restriction).

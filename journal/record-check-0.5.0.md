@@ -14,8 +14,8 @@ The faults were kills, pauses, partitions, MTU faults, about 150 power losses th
 replacements of voters, revocations and rolling upgrades from 0.4.0. The requests included invalid, duplicate and late updates, and key changes during uploads.
 The checker reported violations when all disks were rolled back on purpose.
 
-**Result.** No lost update, and no wrong version or receipt. [An outage counted as training time](bug-outage-before-publication-counts.md). Seven resends got
-`bad_signature` after [a key rotation before the upgrade](bug-stale-receipt-after-key-rotation.md). Two reports were errors of the harness.
+**Result.** No lost update, and no wrong version or receipt. [An outage counted as training time](bugs-rounds.md#an-outage-between-a-rounds-close-and-its-publication-counted-as-training-time). Seven resends got
+`bad_signature` after [a key rotation before the upgrade](bugs-certificates.md#after-rotate-key-a-resent-stale-update-got-bad_signature). Two reports were errors of the harness.
 
 **Leads that were not confirmed.**
 

@@ -18,7 +18,7 @@ Validation losses of the [model](compact-map.md) on `sensitive`, seed 1:
 
 Weights by contract count were not tried here, because they [lose on fresh data](minimum-updates.md#what-equal-weights-cost). The divisor is at most a quarter
 of the round number, so that a run whose members all have very little data still learns. That bound was not tuned.
-The divisor later became [the fourth power of the passes](bug-loss-rises-on-repeated-data.md), and then the data weight below.
+The divisor later became [the fourth power of the passes](bugs-training.md#the-loss-rose-in-an-honest-run-on-repeated-data), and then the data weight below.
 
 ## Large adapters stepped too little
 

@@ -18,7 +18,7 @@ a version that the honest members have all evaluated and found better. These opt
 | One denominator for all open versions | Newcomers undo the majority of a version that they never saw. Each voter has a first version. |
 | A newcomer's first report is a plain baseline | Members that join after damage, or a sole member that changes its sample then, confirm the damage. Such a baseline has a deficit, and above the base model's loss it needs the established members' support. |
 | A newcomer is always compared with the base model | Members whose contracts the adapter does not suit yet would pause a healthy run. That comparison is left for runs without a best version, and for members whose sample changes at every report. |
-| Voters that never evaluate count against every version | [One rise then discards a run](bug-non-evaluators-discard-run.md). They count only against damage and pauses. |
+| Voters that never evaluate count against every version | [One rise then discards a run](bugs-result.md#one-rising-loss-discarded-a-run-in-which-some-members-never-evaluate). They count only against damage and pauses. |
 | Keep the result pending without evidence | One trainer outage would block `run create` for good. |
 | Always deliver the newest confirmed version | If most members stop evaluating at version 5 of 200, that discards the run. Intervals are powers of two, so a run that is still evaluated has a confirmed version in its second half. |
 | Await every voter's report | After a majority's verdict no report can change it, so the minute for the others was removed. |
@@ -53,11 +53,11 @@ The plateau has 40 versions and that run's noise. False reports rise at every ve
 - Almost half of the voters can pause a plateau. The lower half of its reports look like those of the real regression above, so a stricter rule would miss that one.
   That was tried: requiring 3/5 or 2/3 of the remaining rises, in place of half, leaves 1 or 0 pauses in the test's 60 plateaus, but both lose the real run's pause at version 19.
   A false pause costs a `run resume`, so the rule is unchanged.
-- Damage before most members' first report is delivered unless it is worse than the base model. The few reports that show it cannot be told from false ones. [Continued runs are fixed](bug-continued-run-lacks-baselines.md).
+- Damage before most members' first report is delivered unless it is worse than the base model. The few reports that show it cannot be told from false ones. [Continued runs are fixed](bugs-result.md#a-continued-run-delivered-damage-if-most-trainers-missed-version-0).
 - If many members do not report and the others disagree, neither side has a majority. The result is then an early confirmed version, or the last one if that is too old. 0.4.0 followed most reports, which let a minority choose.
   No rule can be right here. Of five members, let two be silent, two report a gain and one report damage. If the one is false, the last version is right. If the two
   are false, it is damaged. Both are minorities, the honest members agree in both cases, and the coordinator sees the same reports. Exchanging the counts gives the second test.
-- The public text of private members is too short to reject damage below 2%, or to recognize every gain. A better choice needs held-out losses with their own privacy budget; see the [attempts](bug-public-loss-discards-ordinary-run.md) and the [partial fix](bug-private-gain-discarded.md).
+- The public text of private members is too short to reject damage below 2%, or to recognize every gain. A better choice needs held-out losses with their own privacy budget; see the [attempts](bugs-result.md#losses-on-public-text-discarded-a-healthy-run) and the [partial fix](bugs-privacy.md#a-private-run-discarded-its-gain-because-of-256-public-tokens).
 
 **Upgrade.** The references of 0.2.0 to 0.4.0 become baselines. 0.1.0 stored only aggregates, so a member's baseline is its newest report minus
 the aggregate's rise since the best version. Earlier runs keep their stored results.

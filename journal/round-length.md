@@ -48,6 +48,6 @@ Such a run now trains for its duration, but takes one deadline for each remainin
 
 ## Steps that outlast a blocking round
 
-An [earlier attempt](bug-long-step-in-blocking-rounds.md) took an update from the residual after two missed rounds, which punctual members also miss at a low quorum. The agent now does so only
+An [earlier attempt](bugs-rounds.md#a-trainer-whose-step-exceeds-a-blocking-round-is-never-saved) took an update from the residual after two missed rounds, which punctual members also miss at a low quorum. The agent now does so only
 after an expired reservation, and only while its trainer has a task, so no punctual or idle trainer loses one. In one private run of 20 rounds planned at 1 s, with real trainers,
 a member with steps of 5 s delivered 5 deltas and was saved 8 times, and its privacy ledger stayed valid.

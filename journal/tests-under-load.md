@@ -7,7 +7,7 @@ work also used. One failure was the system's; see the returning member in [reser
 | --- | --- | --- |
 | a former sign flipper's honest delta arrives within a 1 s round (failed 3 of 3 runs) | its agent sent the negated residual, and screening suspended it again | trains that member in lockstep mode |
 | a client has an idle connection when replies begin to be dropped | it reconnected, and no handshake could end | lets handshakes pass |
-| the final residual check happens within about five empty rounds | the agent's backoff made it take an update as each round opened | is unchanged; that was [a bug](bug-no-task-after-empty-rounds.md) |
+| the final residual check happens within about five empty rounds | the agent's backoff made it take an update as each round opened | is unchanged; that was [a bug](bugs-agent.md#after-four-empty-rounds-a-trainer-with-files-got-no-task) |
 | a member without requests is not absent within 3 s | closed the round empty | keeps the members polling |
 | no aggregator is descheduled for 600 ms | reassigned the shard | sets a long merge timeout in the test binary |
 | no replica loses its leader during 60 submits | transferred blobs again | allows one transfer for each submit that it made |

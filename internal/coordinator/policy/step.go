@@ -11,7 +11,7 @@ import (
 
 // computeLimit returns the weight that minimumUpdates of the members in contact reach and, after an empty round, their
 // magnitude and norm. The medians' step would leave much smaller updates nearly empty in every round; see
-// journal/bug-plans-that-cannot-save.md. A missing report limits nothing, or the first to report would set the limit.
+// journal/bugs-rounds.md. A missing report limits nothing, or the first to report would set the limit.
 func computeLimit(run *round.Run, next *round.Round, minimumUpdates int) (limit recipe.Statistics) {
 	var weights []uint32
 	var magnitudes, norms []float64

@@ -33,7 +33,7 @@ const (
 
 // SignedRevocations holds revocations of coordinators with the authority's signature, by name. Two coordinators that
 // report each other's revocation look alike; a signed revocation, which anybody may relay, tells them apart.
-// The map is never modified in place. See journal/bug-false-revocations.md.
+// The map is never modified in place. See journal/bugs-certificates.md.
 type SignedRevocations map[string]signedRevocation
 
 type signedRevocation struct {

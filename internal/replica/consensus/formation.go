@@ -9,7 +9,7 @@ import (
 )
 
 // Formation says which creation of a cluster a log belongs to. Every creation starts at the same term and index, so
-// positions do not tell a log from before a restore from a current one. See journal/bug-log-of-earlier-formation.md.
+// positions do not tell a log from before a restore from a current one. See journal/bugs-replication.md.
 type Formation struct {
 	// ID is random. It is that of the first committed formation entry, or 0 if the log has none.
 	ID uint64

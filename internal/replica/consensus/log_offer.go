@@ -10,7 +10,7 @@ import (
 )
 
 // LogOffer is the log of a voter that cannot lead because its disk has failed. A recovery may wait for its entries,
-// so the peers copy them. See journal/bug-failed-disk-entry-discarded.md.
+// so the peers copy them. See journal/bugs-replication.md.
 type LogOffer struct {
 	// Previous is the position before Entries.
 	Previous Position

@@ -11,7 +11,7 @@ const (
 	// so more reports do not reduce it. It does not apply to a version that is worse than the base model.
 	PublicTextTolerance = 0.02
 	// driftTolerance replaces every tolerance for a loss on public text in a run without privacy, as a fraction of the base
-	// loss. Healthy training on other text raised that loss by 19% (journal/bug-public-loss-discards-ordinary-run.md).
+	// loss. Healthy training on other text raised that loss by 19% (journal/bugs-result.md).
 	driftTolerance = 0.25
 	// A member's tolerances grow if noiseMultiple times its Baseline.Noise exceeds maximumTolerance. noiseDecay is the factor
 	// by which that noise falls at each report.
