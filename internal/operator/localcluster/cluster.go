@@ -38,6 +38,8 @@ type Options struct {
 	Host string
 	// Binary is the sparsemerge executable. The default is the running executable.
 	Binary string
+	// AllocateAddress, if set, returns the address of each server in place of a free port on Host.
+	AllocateAddress func() (string, error)
 }
 
 // Cluster is a set of supervised nodes.
@@ -48,7 +50,8 @@ type Cluster struct {
 	// Operator holds the operator's credentials and client.
 	Operator *operator.Operator
 
-	binary string
+	binary          string
+	allocateAddress func() (string, error)
 	// reservations hold the ports and, once isLocked, the lock of Directory.
 	reservations []io.Closer
 	isLocked     bool
@@ -72,7 +75,7 @@ func (n *Node) FormatRestartCommand() string {
 
 // CreateCluster provisions a cluster on free ports in directory. It starts no node. The caller must call Close.
 func CreateCluster(directory string, options Options) (_ *Cluster, err error) {
-	cluster := &Cluster{Directory: directory, binary: options.Binary}
+	cluster := &Cluster{Directory: directory, binary: options.Binary, allocateAddress: options.AllocateAddress}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, cluster.Close())
@@ -110,14 +113,24 @@ func (c *Cluster) ReserveAddress() (string, error) {
 func (c *Cluster) reserveServers(host string, count int) ([]config.Server, error) {
 	var servers []config.Server
 	for index := range count {
-		address, reservation, err := ReserveAddress(host)
+		address, err := c.reserveAddress(host)
 		if err != nil {
 			return nil, err
 		}
-		c.reservations = append(c.reservations, reservation)
 		servers = append(servers, config.Server{ID: uint64(index + 1), Address: address})
 	}
 	return servers, nil
+}
+
+func (c *Cluster) reserveAddress(host string) (string, error) {
+	if c.allocateAddress != nil {
+		return c.allocateAddress()
+	}
+	address, reservation, err := ReserveAddress(host)
+	if err == nil {
+		c.reservations = append(c.reservations, reservation)
+	}
+	return address, err
 }
 
 // ReloadDefinition reads the cluster file again. It adds new nodes without starting them, and kills nodes that were removed.

@@ -148,6 +148,7 @@ func SyncOpenFile(file *os.File) error {
 	if SyncObserver != nil {
 		SyncObserver(file.Name())
 	}
+	defer countSyncedBytes(file)
 	return file.Sync()
 }
 

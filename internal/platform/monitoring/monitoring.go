@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/prometheus/procfs"
 
+	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/identity"
 )
 
@@ -28,6 +29,8 @@ func NewHandler(credentials *identity.Credentials, additional ...prometheus.Coll
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		newGaugeFunc("peak_resident_memory_bytes", "Largest resident memory size since the process started.", getPeakMemory),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{Namespace: Namespace, Name: "fsynced_bytes_total", Help: "Bytes of files that were passed to fsync."},
+			func() float64 { return float64(durable.GetSyncedBytes()) }),
 		newGaugeFunc("certificate_expiry_timestamp_seconds", "End of the validity of the node's certificate.",
 			func() float64 { return float64(credentials.GetExpiry().Unix()) }),
 	)

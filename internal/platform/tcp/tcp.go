@@ -19,5 +19,10 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 
 // Dial has the signature of net.Dialer.DialContext.
 func Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return (&net.Dialer{Timeout: dialTimeout, Control: configureSocket}).DialContext(ctx, network, address)
+	return NewDialer(nil).DialContext(ctx, network, address)
+}
+
+// NewDialer returns a dialer whose connections start at localAddress, or at any address if that is nil.
+func NewDialer(localAddress net.Addr) *net.Dialer {
+	return &net.Dialer{Timeout: dialTimeout, LocalAddr: localAddress, Control: configureSocket}
 }

@@ -1,0 +1,32 @@
+package durable
+
+import (
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"weak"
+)
+
+var (
+	syncedBytes atomic.Int64
+	// syncedSizes maps a weak.Pointer[os.File] to the size of the file at its last fsync.
+	syncedSizes sync.Map
+)
+
+// GetSyncedBytes returns the growth of all regular files up to their last SyncOpenFile. The first call for an open file counts its whole size.
+func GetSyncedBytes() int64 { return syncedBytes.Load() }
+
+func countSyncedBytes(file *os.File) {
+	information, err := file.Stat()
+	if err != nil || !information.Mode().IsRegular() {
+		return
+	}
+	key := weak.Make(file)
+	value, isKnown := syncedSizes.Swap(key, information.Size())
+	if !isKnown {
+		runtime.AddCleanup(file, func(key weak.Pointer[os.File]) { syncedSizes.Delete(key) }, key)
+	}
+	previousSize, _ := value.(int64)
+	syncedBytes.Add(max(0, information.Size()-previousSize))
+}
