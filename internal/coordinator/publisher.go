@@ -8,6 +8,7 @@ import (
 
 	"sparsemerge/internal/coordinator/mergepool"
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
@@ -125,15 +126,23 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 	manifest, start := current.manifest, time.Now()
 	prepared := &publication{command: round.Publish{Run: manifest.Run, Round: manifest.Version}}
 	var merged mergepool.Result
+	var encoded []byte
 	if len(manifest.Updates) > 0 {
 		if merged, err = p.pool.MergeJob(ctx, current.job); err != nil {
 			return nil, err
 		}
+		partitioning, err := p.getPartitioning(current.job.ParameterCount)
+		if err != nil {
+			return nil, err
+		}
+		if encoded, err = codec.EncodeDelta(partitioning, merged.Sums); err != nil {
+			return nil, err
+		}
 		current.outcome.SumNorm = math.Sqrt(merged.SquaredNorm)
 		manifest.Scale = recipe.ComputeRoundScale(current.outcome)
-		manifest.Delta = protocol.BlobReference{Digest: digest.ComputeSHA256(merged.Delta), Size: int64(len(merged.Delta))}
+		manifest.Delta = protocol.BlobReference{Digest: digest.ComputeSHA256(encoded), Size: int64(len(encoded))}
 		// The delta travels to the other replicas' disks while this one applies it.
-		delta, err := p.node.StartDistribution(ctx, replica.Blob{Digest: manifest.Delta.Digest, Content: merged.Delta})
+		delta, err := p.node.StartDistribution(ctx, replica.Blob{Digest: manifest.Delta.Digest, Content: encoded})
 		if err != nil {
 			return nil, err
 		}
@@ -144,7 +153,7 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 		SavedCount: len(manifest.Updates), Scale: manifest.Scale, DeltaBytes: manifest.Delta.Size, UploadBytes: current.uploadBytes,
 		MergeSeconds: time.Since(start).Seconds(), EntryCounts: merged.EntryCounts,
 	}
-	if manifest.Weights, err = p.advanceWeights(ctx, manifest, current.job.ParameterCount, merged.Delta); err != nil {
+	if manifest.Weights, err = p.advanceWeights(ctx, manifest, current.job.ParameterCount, encoded); err != nil {
 		return nil, err
 	}
 	prepared.manifest = manifest

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -191,9 +192,7 @@ func (c *testCluster) mergeAndCheck(job testJob) Result {
 	defer cancel()
 	result, err := c.pool.MergeJob(ctx, job.Job)
 	require.NoError(c.t, err)
-	expectedDelta, err := codec.EncodeDelta(c.partitioning, job.sums)
-	require.NoError(c.t, err)
-	require.Equal(c.t, digest.ComputeSHA256(expectedDelta), digest.ComputeSHA256(result.Delta))
+	require.True(c.t, slices.Equal(job.sums, result.Sums))
 	var squaredNorm float64
 	for _, sum := range job.sums {
 		squaredNorm += float64(sum) * float64(sum)

@@ -72,8 +72,7 @@ func (m *merge) computeResult() (Result, error) {
 	for _, result := range results {
 		entryCounts[cmp.Or(result.address, m.pool.config.SelfAddress)] += result.EntryCount
 	}
-	delta, err := codec.EncodeDelta(m.partitioning, m.flatSums)
-	return Result{Delta: delta, SquaredNorm: addStatistics(results).SquaredNorm, EntryCounts: entryCounts}, err
+	return Result{Sums: m.flatSums, SquaredNorm: addStatistics(results).SquaredNorm, EntryCounts: entryCounts}, nil
 }
 
 func addStatistics(results []shardResult) (total codec.SumStatistics) {

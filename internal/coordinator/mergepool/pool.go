@@ -35,8 +35,8 @@ type Job struct {
 
 // Result is a verified merge.
 type Result struct {
-	// Delta is the encoded sums. It depends only on the sums, not on who computed them.
-	Delta []byte
+	// Sums are in flat order. They are read-only, and valid until the next MergeJob.
+	Sums []int32
 	// SquaredNorm is the squared L2 norm of the sums.
 	SquaredNorm float64
 	// EntryCounts maps an aggregator's address, or SelfAddress, to the entries that it merged.

@@ -46,9 +46,7 @@ func TestSparseMergeClearsThePreviousJobsSums(t *testing.T) {
 	job := cluster.createJob("b", 0)
 	result, err := cluster.pool.MergeJob(t.Context(), job.Job)
 	require.NoError(t, err)
-	expected, err := codec.EncodeDelta(cluster.partitioning, job.sums)
-	require.NoError(t, err)
-	require.Equal(t, expected, result.Delta)
+	require.Equal(t, job.sums, result.Sums)
 }
 
 func TestPrefetchMergesExactlyTheFinalList(t *testing.T) {
