@@ -30,6 +30,7 @@ func addLocalClusterFlags(command *cobra.Command) *localcluster.Options {
 	var options localcluster.Options
 	command.Flags().IntVar(&options.CoordinatorCount, "coordinators", 3, "coordinators of a new local cluster: 1, 3 or 5")
 	command.Flags().IntVar(&options.AggregatorCount, "aggregators", 4, "aggregators of a new local cluster")
+	command.Flags().IntVar(&options.StoreCount, "stores", 0, "further aggregators for each replica of a new local cluster, which store its payloads")
 	command.Flags().StringVar(&options.Host, "host", localcluster.LoopbackHost, "name or address of this machine on which a new local cluster listens")
 	return &options
 }
@@ -46,7 +47,7 @@ func newClusterInitCommand() *cobra.Command {
 	}
 	directory, options := addClusterFlag(command), addLocalClusterFlags(command)
 	configPath := command.Flags().String("config", "", "cluster `file` that lists every node")
-	for _, name := range []string{"coordinators", "aggregators", "host"} {
+	for _, name := range []string{"coordinators", "aggregators", "stores", "host"} {
 		command.MarkFlagsMutuallyExclusive("config", name)
 	}
 	command.RunE = func(*cobra.Command, []string) error {
@@ -127,8 +128,10 @@ func newClusterUpCommand() *cobra.Command {
 
 // checkLocalClusterFlags refuses flags that contradict an existing cluster, which they cannot change.
 func checkLocalClusterFlags(command *cobra.Command, cluster *localcluster.Cluster) error {
+	storeCount := len(cluster.ListStores())
 	for name, actual := range map[string]any{
-		"coordinators": len(cluster.Coordinators), "aggregators": len(cluster.Aggregators), "host": cluster.Operator.Cluster.Coordinators[0].ListHosts()[0],
+		"coordinators": len(cluster.Coordinators), "aggregators": len(cluster.Aggregators) - storeCount,
+		"stores": float64(storeCount) / float64(len(cluster.Coordinators)), "host": cluster.Operator.Cluster.Coordinators[0].ListHosts()[0],
 	} {
 		if flag := command.Flag(name); flag.Changed && flag.Value.String() != fmt.Sprint(actual) {
 			return withExitCode(exitUsage, fmt.Errorf("--%s is %s, but the existing cluster in %q has %v; omit the flag, or choose another --cluster",

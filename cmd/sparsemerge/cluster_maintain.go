@@ -96,6 +96,7 @@ func newAddAggregatorCommand() *cobra.Command {
 		Long: "Create the directory of another aggregator. The coordinators use it as soon as it runs.",
 	}
 	directory, server := addClusterFlag(command), addServerFlags(command)
+	command.Flags().Uint64Var(&server.Replica, "replica", 0, "`number` of the replica whose payloads the aggregator stores; by default it stores none")
 	command.RunE = func(*cobra.Command, []string) error {
 		node, err := provision.AddAggregator(*directory, *server)
 		if err != nil {

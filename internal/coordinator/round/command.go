@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -22,6 +23,8 @@ type Command struct {
 	MemberKey ed25519.PublicKey `json:"member_key,omitempty"`
 	// KeyEpoch is the number of the epoch whose key has signed the manifest of Publish or CreateRun. No later epoch may have started.
 	KeyEpoch uint64 `json:"key_epoch,omitzero"`
+	// Confirmations must make the payload of a Save durable, if that names any store.
+	Confirmations []placement.Confirmation `json:"confirmations,omitempty"`
 
 	Invite         *Invite         `json:"invite,omitempty"`
 	Enrol          *Enrol          `json:"enrol,omitempty"`
@@ -56,6 +59,7 @@ type Command struct {
 	RecordConnection   *RecordConnection   `json:"record_connection,omitempty"`
 	RecordStateMark    *RecordStateMark    `json:"record_state_mark,omitempty"`
 	RecordSelection    *RecordSelection    `json:"record_selection,omitempty"`
+	SetStores          *SetStores          `json:"set_stores,omitempty"`
 }
 
 // Result is the answer to a command.
@@ -121,6 +125,7 @@ func (c *Command) getOperation() operation {
 		{c.RecordConnection != nil, c.RecordConnection},
 		{c.RecordStateMark != nil, c.RecordStateMark},
 		{c.RecordSelection != nil, c.RecordSelection},
+		{c.SetStores != nil, c.SetStores},
 	} {
 		if candidate.isSet {
 			return candidate.operation
@@ -148,6 +153,9 @@ func (s *State) decideCommand(command *Command) decision {
 	}
 	if outcome.effect != nil && (command.Publish != nil || command.CreateRun != nil) && command.KeyEpoch != s.GetKeyEpoch().Number {
 		return decision{result: Result{Refusal: protocol.NewRefusal(protocol.CodeUnavailable, "the signing key was replaced during the request; retry")}}
+	}
+	if outcome.effect != nil && command.Save != nil && len(command.Save.Update.Stores) > 0 && !s.Stores.IsDurable(command.Confirmations) {
+		return decision{result: Result{Refusal: protocol.NewRefusal(protocol.CodeUnavailable, "a store of the update restarted or was removed during the request; retry")}}
 	}
 	if outcome.effect == nil && command.Number != 0 {
 		outcome.effect = func(auditor) {} // It raises CommandCount, or a delayed command could undo what this one confirms.

@@ -28,7 +28,7 @@ func (c *Restore) computeDecision(s *State, _ *Command) (decision, error) {
 		restored.Revocations, _ = restored.Revocations.ComputeUnion(s.Revocations)
 		// The empty cluster's count started at the clock, so it exceeds the count of every earlier cluster.
 		restored.CommandCount = max(restored.CommandCount, s.CommandCount)
-		restored.IsKeyRotationDue = true
+		restored.IsKeyRotationDue, restored.Stores = true, s.Stores
 		*s = *restored
 		for _, run := range s.Runs {
 			if run.Round != nil {

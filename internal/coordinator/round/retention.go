@@ -13,14 +13,14 @@ type Retained struct {
 	Checkpoints map[uint32]protocol.BlobReference `json:"checkpoints"`
 	// Deltas has a zero reference for an empty round.
 	Deltas   map[uint32]protocol.BlobReference `json:"deltas"`
-	Payloads map[uint32][]protocol.SavedUpdate `json:"payloads"`
+	Payloads map[uint32][]RetainedUpdate       `json:"payloads"`
 }
 
 func newRetained(initial protocol.BlobReference) Retained {
 	return Retained{
 		Checkpoints: map[uint32]protocol.BlobReference{0: initial},
 		Deltas:      map[uint32]protocol.BlobReference{},
-		Payloads:    map[uint32][]protocol.SavedUpdate{},
+		Payloads:    map[uint32][]RetainedUpdate{},
 	}
 }
 
@@ -34,17 +34,9 @@ func (r *Run) listBlobs() []digest.Digest {
 			blobs = append(blobs, reference.Digest)
 		}
 	}
-	for _, updates := range r.Retained.Payloads {
-		for _, update := range updates {
-			blobs = append(blobs, update.Update)
-		}
-	}
-	if r.Round != nil {
-		for _, saved := range r.Round.Saved {
-			blobs = append(blobs, saved.Digest)
-		}
-		for _, pending := range r.Round.Pending {
-			blobs = append(blobs, pending.Update.Digest)
+	for _, payload := range r.ListPayloads(0) {
+		if len(payload.Stores) == 0 {
+			blobs = append(blobs, payload.Digest)
 		}
 	}
 	return blobs
@@ -53,7 +45,7 @@ func (r *Run) listBlobs() []digest.Digest {
 // retainRound stores the updates of the newest version, and drops what the retention settings no longer keep.
 func (r *Run) retainRound(round *Round) {
 	version := r.GetVersion()
-	r.Retained.Payloads[version] = round.ListUpdates()
+	r.Retained.Payloads[version] = round.listRetainedUpdates()
 	// findBase returns the version that precedes the newest by count rounds. It skips empty ones.
 	findBase := func(count uint32) uint32 {
 		base := version
@@ -65,7 +57,7 @@ func (r *Run) retainRound(round *Round) {
 		return base
 	}
 	payloadBase := findBase(r.Settings.PayloadRetention)
-	maps.DeleteFunc(r.Retained.Payloads, func(number uint32, _ []protocol.SavedUpdate) bool { return number <= payloadBase })
+	maps.DeleteFunc(r.Retained.Payloads, func(number uint32, _ []RetainedUpdate) bool { return number <= payloadBase })
 	r.Retained.pruneVersions(findBase(r.Settings.VersionRetention), r.Evaluation.StartVersion, r.Evaluation.getFallbackVersion())
 }
 

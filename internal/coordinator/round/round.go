@@ -42,6 +42,8 @@ type SavedUpdate struct {
 	Digest   digest.Digest `json:"digest"`
 	Size     int           `json:"size"`
 	Checksum uint64        `json:"checksum"`
+	// Stores is as in placement.Payload.
+	Stores []string `json:"stores,omitempty"`
 }
 
 // ListUpdates returns the saved updates, sorted by member.

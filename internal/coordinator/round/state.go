@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -26,6 +27,8 @@ type State struct {
 	// KeyEpochs are in ascending order. IsKeyRotationDue holds from a restore or the revocation of a coordinator until the next one.
 	KeyEpochs        []KeyEpoch `json:"key_epochs,omitempty"`
 	IsKeyRotationDue bool       `json:"is_key_rotation_due,omitzero"`
+	// Stores lists the processes that keep the payloads.
+	Stores placement.Directory `json:"stores,omitzero"`
 
 	membersByKey  map[string]*Member
 	membersByName map[string]*Member
@@ -65,7 +68,7 @@ func (s *State) EncodeSnapshot() ([]byte, error) {
 	return json.Marshal(s)
 }
 
-// ListBlobs returns the digest of every blob that the state refers to, without duplicates.
+// ListBlobs returns the digest of every blob that the state refers to and that no store keeps, without duplicates.
 func (s *State) ListBlobs() []digest.Digest {
 	blobs := map[digest.Digest]bool{}
 	for _, archive := range s.Audit.Archives {

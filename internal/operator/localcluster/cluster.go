@@ -34,6 +34,8 @@ const (
 type Options struct {
 	CoordinatorCount int
 	AggregatorCount  int
+	// StoreCount is the number of further aggregators that each replica gets as its stores.
+	StoreCount int
 	// Host is the name or address of this machine on which the nodes listen. The default is LoopbackHost.
 	Host string
 	// Binary is the sparsemerge executable. The default is the running executable.
@@ -60,8 +62,10 @@ type Cluster struct {
 // Node is one supervised coordinator or aggregator.
 type Node struct {
 	Process
-	Role             identity.Role
-	ID               uint64
+	Role identity.Role
+	ID   uint64
+	// Replica is that of a coordinator or a store, and 0 for any other aggregator.
+	Replica          uint64
 	Address          string
 	Directory        string
 	DataDirectory    string
@@ -81,13 +85,19 @@ func CreateCluster(directory string, options Options) (_ *Cluster, err error) {
 			err = errors.Join(err, cluster.Close())
 		}
 	}()
+	if options.AggregatorCount < 0 || options.StoreCount < 0 {
+		return nil, fmt.Errorf("the cluster has %d aggregators and %d stores per replica, expected 0 or more", options.AggregatorCount, options.StoreCount)
+	}
 	definition := config.NewCluster()
 	host := cmp.Or(options.Host, LoopbackHost)
 	if definition.Coordinators, err = cluster.reserveServers(host, options.CoordinatorCount); err != nil {
 		return nil, err
 	}
-	if definition.Aggregators, err = cluster.reserveServers(host, options.AggregatorCount); err != nil {
+	if definition.Aggregators, err = cluster.reserveServers(host, options.AggregatorCount+options.StoreCount*options.CoordinatorCount); err != nil {
 		return nil, err
+	}
+	for index := range options.StoreCount * options.CoordinatorCount {
+		definition.Aggregators[options.AggregatorCount+index].Replica = uint64(index%options.CoordinatorCount + 1)
 	}
 	if err := provision.CreateCluster(directory, definition); err != nil {
 		return nil, err
@@ -180,6 +190,10 @@ func (c *Cluster) newNode(provisioned provision.Node) (*Node, error) {
 	if provisioned.Server.RuntimeDirectory != "" {
 		runtimePath = settings.RuntimeDirectory
 	}
+	replica := provisioned.Server.Replica
+	if provisioned.Role == identity.RoleCoordinator {
+		replica = provisioned.Server.GetCoordinatorReplica()
+	}
 	return &Node{
 		Process: Process{
 			Name: provisioned.Name, Binary: c.binary,
@@ -187,7 +201,7 @@ func (c *Cluster) newNode(provisioned provision.Node) (*Node, error) {
 			Environment: []string{config.RuntimeDirectoryVariable + "=" + runtimePath},
 			LogPath:     filepath.Join(c.Directory, logDirectory, provisioned.Name+".log"),
 		},
-		Role: provisioned.Role, ID: settings.ID, Address: settings.Address,
+		Role: provisioned.Role, ID: settings.ID, Replica: replica, Address: settings.Address,
 		Directory: provisioned.Directory, DataDirectory: settings.DataDirectory, RuntimeDirectory: runtimePath,
 	}, nil
 }
@@ -195,6 +209,11 @@ func (c *Cluster) newNode(provisioned provision.Node) (*Node, error) {
 // ListNodes returns the coordinators and then the aggregators.
 func (c *Cluster) ListNodes() []*Node {
 	return slices.Concat(c.Coordinators, c.Aggregators)
+}
+
+// ListStores returns the aggregators that belong to a replica.
+func (c *Cluster) ListStores() []*Node {
+	return slices.DeleteFunc(slices.Clone(c.Aggregators), func(node *Node) bool { return node.Replica == 0 })
 }
 
 // StartNodes starts every node that is not running, and waits until all nodes are healthy. It fails if one exits meanwhile.

@@ -76,7 +76,7 @@ func listSubjects(cluster config.Cluster) (subjects []identity.Subject) {
 		subjects = append(subjects, identity.Subject{Name: string(role), Role: role})
 	}
 	for _, node := range ListNodes("", cluster) {
-		subjects = append(subjects, identity.Subject{Name: node.Name, Role: node.Role, Hosts: node.Server.ListHosts()})
+		subjects = append(subjects, identity.Subject{Name: node.Name, Role: node.Role, Replica: node.Server.Replica, Hosts: node.Server.ListHosts()})
 	}
 	return subjects
 }

@@ -123,7 +123,7 @@ func writeClusterFile(directory string, cluster config.Cluster) error {
 func writeMonitorClusterFile(directory string, cluster config.Cluster) error {
 	listAddresses := func(servers []config.Server) (listed []config.Server) {
 		for _, server := range servers {
-			listed = append(listed, config.Server{ID: server.ID, Address: server.Address, PreviousAddress: server.PreviousAddress})
+			listed = append(listed, config.Server{ID: server.ID, Address: server.Address, Replica: server.Replica, PreviousAddress: server.PreviousAddress})
 		}
 		return listed
 	}

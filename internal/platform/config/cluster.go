@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -15,6 +16,8 @@ import (
 const (
 	defaultCertificateDays = 365
 	maximumCertificateDays = 3650
+	defaultLinkMbit        = 1000
+	maximumLinkMbit        = 1_000_000
 )
 
 var dnsNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_-]*(\.[A-Za-z0-9_][A-Za-z0-9_-]*)*$`)
@@ -29,17 +32,20 @@ type Cluster struct {
 	Aggregators     []Server `toml:"aggregator,omitempty"`
 }
 
-// Server is one node in a Cluster. Its fields other than Names and PreviousAddress mean the same as in Node.
+// Server is one node in a Cluster. Its fields other than Names, Replica and PreviousAddress mean the same as in Node.
 type Server struct {
 	ID      uint64 `toml:"id"`
 	Address string `toml:"address"`
 	Listen  string `toml:"listen,omitempty"`
 	// Names are further DNS names and IP addresses for the node's certificate.
-	Names            []string `toml:"names,omitempty"`
-	Join             bool     `toml:"join,omitempty"`
-	DataDirectory    string   `toml:"data_directory,omitempty"`
-	RuntimeDirectory string   `toml:"runtime_directory,omitempty"`
-	Proxy            string   `toml:"proxy,omitempty"`
+	Names []string `toml:"names,omitempty"`
+	// Replica makes an aggregator a store of that replica. A coordinator's replica is its id, or that of the one it has replaced.
+	Replica          uint64  `toml:"replica,omitzero"`
+	LinkMbit         float64 `toml:"link_mbit,omitzero"`
+	Join             bool    `toml:"join,omitempty"`
+	DataDirectory    string  `toml:"data_directory,omitempty"`
+	RuntimeDirectory string  `toml:"runtime_directory,omitempty"`
+	Proxy            string  `toml:"proxy,omitempty"`
 	// PreviousAddress is that of the replaced coordinator of a cluster with only one, which serves until this one votes.
 	PreviousAddress string `toml:"previous_address,omitempty"`
 }
@@ -76,7 +82,24 @@ func (c Cluster) ValidateFields() error {
 	if err := validateServers("coordinator", c.Coordinators, addresses); err != nil {
 		return err
 	}
+	var replicas []uint64
+	for _, server := range c.Coordinators {
+		if slices.Contains(replicas, server.GetCoordinatorReplica()) {
+			return fmt.Errorf("two coordinators belong to replica %d", server.GetCoordinatorReplica())
+		}
+		replicas = append(replicas, server.GetCoordinatorReplica())
+	}
+	for _, server := range c.Aggregators {
+		if server.Replica != 0 && !slices.Contains(replicas, server.Replica) {
+			return fmt.Errorf("replica of aggregator %d is %d, expected one of %v", server.ID, server.Replica, replicas)
+		}
+	}
 	return validateServers("aggregator", c.Aggregators, addresses)
+}
+
+// GetCoordinatorReplica returns the number of the replica that a coordinator belongs to.
+func (s Server) GetCoordinatorReplica() uint64 {
+	return cmp.Or(s.Replica, s.ID)
 }
 
 // GetNode returns the configuration of one of the cluster's servers.
@@ -86,7 +109,7 @@ func (c Cluster) GetNode(server Server) Node {
 		coordinators[coordinator.ID] = coordinator.Address
 	}
 	return Node{
-		ID: server.ID, Address: server.Address, Listen: server.Listen, Join: server.Join, Proxy: server.Proxy,
+		ID: server.ID, Address: server.Address, Listen: server.Listen, Join: server.Join, Proxy: server.Proxy, LinkMbit: server.LinkMbit,
 		DataDirectory: server.DataDirectory, RuntimeDirectory: server.RuntimeDirectory, Coordinators: coordinators,
 	}
 }
@@ -142,6 +165,9 @@ func (s Server) validateFields() error {
 	}
 	if proxy, err := url.Parse(s.Proxy); s.Proxy != "" && (err != nil || proxy.Host == "") {
 		return fmt.Errorf("proxy is %q, expected a URL such as http://proxy.example.org:3128", s.Proxy)
+	}
+	if isValid := s.LinkMbit >= 0 && s.LinkMbit <= maximumLinkMbit; !isValid {
+		return fmt.Errorf("link_mbit is %g, expected 0 (the default of %d) to %d", s.LinkMbit, defaultLinkMbit, maximumLinkMbit)
 	}
 	for _, name := range s.Names {
 		if !isHost(name) {

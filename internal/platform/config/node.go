@@ -33,7 +33,9 @@ type Node struct {
 	// RuntimeDirectory holds the restart marker. It must never be backed up or restored with DataDirectory.
 	RuntimeDirectory string `toml:"runtime_directory,omitempty"`
 	// Proxy is the URL of an HTTP CONNECT proxy for the node's outbound connections.
-	Proxy        string            `toml:"proxy,omitempty"`
+	Proxy string `toml:"proxy,omitempty"`
+	// LinkMbit is the speed of the machine's network link.
+	LinkMbit     float64           `toml:"link_mbit,omitzero"`
 	Coordinators map[uint64]string `toml:"coordinators"`
 }
 
@@ -52,7 +54,7 @@ func LoadNode(directory string) (Node, error) {
 		return Node{}, fmt.Errorf("%s: %w", path, err)
 	}
 	temporaryName := fmt.Sprintf("sparsemerge-%d-%.16s", os.Getuid(), digest.ComputeSHA256([]byte(directory)))
-	node.Listen = cmp.Or(node.Listen, node.Address)
+	node.Listen, node.LinkMbit = cmp.Or(node.Listen, node.Address), cmp.Or(node.LinkMbit, defaultLinkMbit)
 	node.DataDirectory = resolvePath(directory, cmp.Or(node.DataDirectory, "data"))
 	node.RuntimeDirectory = resolvePath(directory,
 		cmp.Or(node.RuntimeDirectory, os.Getenv(RuntimeDirectoryVariable), filepath.Join(os.TempDir(), temporaryName)))
@@ -86,7 +88,7 @@ func (n Node) validateFields() error {
 			return fmt.Errorf("coordinator %d: %w", id, err)
 		}
 	}
-	return Server{ID: n.ID, Address: n.Address, Listen: n.Listen, Proxy: n.Proxy}.validateFields()
+	return Server{ID: n.ID, Address: n.Address, Listen: n.Listen, Proxy: n.Proxy, LinkMbit: n.LinkMbit}.validateFields()
 }
 
 func resolvePath(directory, path string) string {

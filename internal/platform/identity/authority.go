@@ -13,6 +13,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"sparsemerge/internal/format/digest"
@@ -33,6 +34,8 @@ type Authority struct {
 type Subject struct {
 	Name string
 	Role Role
+	// Replica is as in Peer. A coordinator's may be 0 if it equals its id.
+	Replica uint64
 	// Hosts are the DNS names and IP addresses of a server. A client has none.
 	Hosts    []string
 	Lifetime time.Duration
@@ -157,6 +160,9 @@ func newTemplate(subject Subject) *x509.Certificate {
 		NotAfter:    GetWallTime().Add(subject.Lifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if subject.Replica != 0 {
+		template.Subject.Locality = []string{replicaPrefix + strconv.FormatUint(subject.Replica, 10)}
 	}
 	if len(subject.Hosts) > 0 {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)

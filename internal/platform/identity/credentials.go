@@ -122,6 +122,11 @@ func (c *Credentials) GetClientTLSForRole(role Role) *tls.Config {
 	return c.RefuseRevokedServers(config)
 }
 
+// GetReplica returns Peer.Replica of the current certificate.
+func (c *Credentials) GetReplica() uint64 {
+	return getReplica(c.getCertificate().Leaf)
+}
+
 // GetExpiry returns the end of the current certificate's validity.
 func (c *Credentials) GetExpiry() time.Time {
 	return c.getCertificate().Leaf.NotAfter
@@ -145,7 +150,7 @@ func (c *Credentials) IdentifyPeer(state *tls.ConnectionState) Peer {
 		}
 		c.issuedCertificates.Store(string(leaf.Raw), struct{}{})
 	}
-	return Peer{Role: getRole(leaf), Name: leaf.Subject.CommonName}
+	return Peer{Role: getRole(leaf), Name: leaf.Subject.CommonName, Replica: getReplica(leaf)}
 }
 
 func (c *Credentials) verifyIssuer(leaf *x509.Certificate) error {

@@ -11,6 +11,8 @@ import (
 	"encoding/pem"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -31,6 +33,9 @@ const (
 	certificateBlock = "CERTIFICATE"
 	privateKeyBlock  = "PRIVATE KEY"
 	publicKeyBlock   = "PUBLIC KEY"
+
+	// replicaPrefix precedes Peer.Replica in a certificate's locality.
+	replicaPrefix = "replica-"
 
 	// ClockTolerance backdates every certificate, so that a machine with a slow clock accepts a new one.
 	ClockTolerance = 24 * time.Hour
@@ -63,6 +68,8 @@ type Peer struct {
 	Role Role
 	// Name is the certificate's common name. It is empty for RoleMember.
 	Name string
+	// Replica is the replica for which a coordinator or an aggregator stores payloads, or 0.
+	Replica uint64
 	// MemberKey is set only for RoleMember.
 	MemberKey ed25519.PublicKey
 }
@@ -73,6 +80,16 @@ func getRole(certificate *x509.Certificate) Role {
 		return Role(units[0])
 	}
 	return RoleNone
+}
+
+// getReplica returns Peer.Replica of a certificate that the authority issued.
+func getReplica(certificate *x509.Certificate) uint64 {
+	number := strings.TrimPrefix(certificate.Subject.CommonName, string(RoleCoordinator)+"-")
+	if localities := certificate.Subject.Locality; len(localities) == 1 {
+		number = strings.TrimPrefix(localities[0], replicaPrefix)
+	}
+	replica, _ := strconv.ParseUint(number, 10, 64) // The name of any other role yields 0.
+	return replica
 }
 
 // readPEM parses the first PEM block of a file and checks that the result has type T.

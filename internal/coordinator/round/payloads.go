@@ -1,0 +1,121 @@
+package round
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/placement"
+	"sparsemerge/internal/format/protocol"
+)
+
+// SetStores replaces the directory of stores, if it is the next revision.
+type SetStores struct {
+	Directory placement.Directory `json:"directory"`
+}
+
+func (c *SetStores) computeDecision(s *State, _ *Command) (decision, error) {
+	if c.Directory.Revision != s.Stores.Revision+1 {
+		return decision{}, protocol.NewRefusal(protocol.CodeUnavailable, "the list of stores has changed to revision %d; retry", s.Stores.Revision)
+	}
+	return newEffect(func(auditor) { s.Stores = c.Directory }), nil
+}
+
+// RetainedUpdate is an update of a published round whose payload still exists.
+type RetainedUpdate struct {
+	protocol.SavedUpdate
+	Size   int      `json:"size,omitzero"`
+	Stores []string `json:"stores,omitempty"`
+}
+
+func (r *Round) listRetainedUpdates() (updates []RetainedUpdate) {
+	for _, update := range r.ListUpdates() {
+		saved := r.Saved[update.Member]
+		updates = append(updates, RetainedUpdate{SavedUpdate: update, Size: saved.Size, Stores: saved.Stores})
+	}
+	return updates
+}
+
+// GetPayload returns the location of the update of member in a round.
+func (u SavedUpdate) GetPayload(round, member uint32) placement.Payload {
+	return placement.Payload{Digest: u.Digest, Size: u.Size, Round: round, Member: member, Stores: u.Stores}
+}
+
+// ListPayloads returns the retained, saved and pending payloads from firstRound on, sorted by round and member.
+func (r *Run) ListPayloads(firstRound uint32) (payloads []placement.Payload) {
+	for round, updates := range r.Retained.Payloads {
+		if round < firstRound {
+			continue
+		}
+		for _, update := range updates {
+			payloads = append(payloads, placement.Payload{Digest: update.Update, Size: update.Size, Round: round, Member: update.Member, Stores: update.Stores})
+		}
+	}
+	if r.Round != nil {
+		for member, saved := range r.Round.Saved {
+			payloads = append(payloads, saved.GetPayload(r.Round.Descriptor.Round, member))
+		}
+		for member, pending := range r.Round.Pending {
+			payloads = append(payloads, pending.Update.GetPayload(r.Round.Descriptor.Round, member))
+		}
+	}
+	slices.SortFunc(payloads, func(left, right placement.Payload) int {
+		return cmp.Or(cmp.Compare(left.Round, right.Round), cmp.Compare(left.Member, right.Member))
+	})
+	return payloads
+}
+
+// FindPayload returns the location of a retained, saved or pending update.
+func (s *State) FindPayload(name digest.Digest) (payload placement.Payload, isFound bool) {
+	for _, run := range slices.Backward(s.Runs) {
+		for round, updates := range run.Retained.Payloads {
+			if index := slices.IndexFunc(updates, func(update RetainedUpdate) bool { return update.Update == name }); index >= 0 {
+				update := updates[index]
+				return placement.Payload{Digest: name, Size: update.Size, Round: round, Member: update.Member, Stores: update.Stores}, true
+			}
+		}
+		for _, payload := range run.ListPayloads(math.MaxUint32) {
+			if payload.Digest == name {
+				return payload, true
+			}
+		}
+	}
+	return payload, false
+}
+
+// GetRetention returns the rounds whose payloads the stores must keep. Only the last run has any.
+func (s *State) GetRetention() (retention placement.Retention) {
+	for _, run := range s.Runs {
+		kept := placement.RoundRange{Run: run.ID, First: 1}
+		if run == s.GetLastRun() {
+			kept.First, kept.Last = slices.Min(append(slices.Collect(maps.Keys(run.Retained.Payloads)), run.GetVersion()+1)), math.MaxUint32
+		}
+		retention = append(retention, kept)
+	}
+	return retention
+}
+
+// RemoveStores turns every payload into a blob that ListBlobs returns, so that the state does not depend on any store.
+func (s *State) RemoveStores() {
+	s.Stores = placement.Directory{}
+	for _, run := range s.Runs {
+		for _, updates := range run.Retained.Payloads {
+			for index := range updates {
+				updates[index].Stores = nil
+			}
+		}
+		if run.Round == nil {
+			continue
+		}
+		for member, saved := range run.Round.Saved {
+			saved.Stores = nil
+			run.Round.Saved[member] = saved
+		}
+		for member, pending := range run.Round.Pending {
+			pending.Update.Stores = nil
+			run.Round.Pending[member] = pending
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+// RoundRange is the rounds from First to Last of a run. It is empty if First exceeds Last.
+type RoundRange struct {
+	Run   protocol.RunID `json:"run"`
+	First uint32         `json:"first"`
+	Last  uint32         `json:"last"`
+}
+
+// Retention has at least one range for every run that exists.
+type Retention []RoundRange
+
+// IsExpired reports whether the payloads of a round may be deleted. It is false for a run that the Retention predates,
+// so an outdated Retention never deletes a payload that is still needed.
+func (r Retention) IsExpired(run protocol.RunID, round uint32) bool {
+	return r.HasRun(run) && !slices.ContainsFunc(r, func(kept RoundRange) bool { return kept.Run == run && kept.First <= round && round <= kept.Last })
+}
+
+// HasRun reports whether the run existed when the Retention was made.
+func (r Retention) HasRun(run protocol.RunID) bool {
+	return slices.ContainsFunc(r, func(kept RoundRange) bool { return kept.Run == run })
+}
+
+// Assignment is the leader's message to one store. All its fields are from one committed state.
+type Assignment struct {
+	Directory Directory `json:"directory"`
+	Retention Retention `json:"retention"`
+	// Payloads are those of Run that the store must have. If IsIncremental, they add to the earlier ones of the same revision.
+	Run           protocol.RunID `json:"run"`
+	Payloads      []Payload      `json:"payloads"`
+	IsIncremental bool           `json:"is_incremental,omitzero"`
+}
+
+// Report is a store's description of itself.
+type Report struct {
+	Instance string `json:"instance"`
+	// Revision is that of the directory for which the store knows its payloads. It is 0 until a directory lists Instance.
+	Revision uint64 `json:"revision"`
+	protocol.StoreUsage
+	// Leases are the rounds that a backup through this coordinator still needs.
+	Leases []RoundRange `json:"leases,omitempty"`
+}
+
+// Response is a Report together with the identity that the store's certificate proves.
+type Response struct {
+	Report
+	Name, Address string
+	Replica       uint64
+}
+
+// AssignPayloads returns the payloads that each store must have, by name.
+func (d Directory) AssignPayloads(payloads []Payload) map[string][]Payload {
+	assignments, targets := map[string][]Payload{}, d.ListTargets()
+	for _, payload := range payloads {
+		for _, store := range d.ListAssignedStores(payload, targets) {
+			assignments[store.Name] = append(assignments[store.Name], payload)
+		}
+	}
+	return assignments
+}
+
+// IsComplete reports whether the store has every payload that this revision assigns to it and that still exists.
+func (d Directory) IsComplete(report Report) bool {
+	return report.Revision == d.Revision && report.MissingCount == 0
+}
+
+// PlanRevision returns the directory that follows from the responses, by name, to assignments that were made from d.
+// successors maps each coordinator that is a member to the one that is replacing it, or to "".
+func (d Directory) PlanRevision(replicaCount int, responses map[string]Response, successors map[string]string) (next Directory, isChanged bool) {
+	next = Directory{Revision: d.Revision + 1, ReplicaCount: replicaCount, Stores: slices.Clone(d.Stores)}
+	for name := range responses {
+		if _, isFound := d.FindStore(name); !isFound {
+			next.Stores = append(next.Stores, Store{Name: name})
+		}
+	}
+	isAvailable := func(name string) bool {
+		response, isFound := responses[name]
+		return isFound && response.DiskError == ""
+	}
+	targets := d.ListTargets()
+	for index := range next.Stores {
+		store := &next.Stores[index]
+		if response, isFound := responses[store.Name]; isFound {
+			store.Address, store.Replica, store.Instance = response.Address, response.Replica, response.Instance
+		}
+		store.IsUnavailable = !isAvailable(store.Name)
+		wasLeaving := store.IsLeaving
+		if successor, isMember := successors[store.Name]; store.IsCoordinator() {
+			store.IsLeaving = !isMember || isAvailable(successor)
+		}
+		isIncomplete := func(target Store) bool { return !d.IsComplete(responses[target.Name].Report) }
+		isReplicaComplete := len(targets[store.Replica]) > 0 && !slices.ContainsFunc(targets[store.Replica], isIncomplete)
+		store.IsDrained = wasLeaving && store.IsLeaving && (store.IsDrained || isReplicaComplete)
+	}
+	next.Stores = slices.DeleteFunc(next.Stores, func(store Store) bool {
+		_, hasResponded := responses[store.Name]
+		return store.IsDrained && !hasResponded && successors[store.Name] == ""
+	})
+	slices.SortFunc(next.Stores, func(left, right Store) int { return cmp.Compare(left.Name, right.Name) })
+	return next, replicaCount != d.ReplicaCount || !slices.Equal(next.Stores, d.Stores)
+}
+
+// PlanRemoval returns the directory in which the store with the given name is leaving.
+func (d Directory) PlanRemoval(name string) Directory {
+	d.Revision, d.Stores = d.Revision+1, slices.Clone(d.Stores)
+	for index := range d.Stores {
+		d.Stores[index].IsLeaving = d.Stores[index].IsLeaving || d.Stores[index].Name == name
+	}
+	return d
+}
