@@ -14,6 +14,7 @@ import (
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/testbed/bench"
+	"sparsemerge/internal/testbed/wan"
 )
 
 // faultAgentCount is the default of --agents with --faults, for a roster of at least faultAgentRosterCount.
@@ -32,9 +33,13 @@ guarantees. The command starts its own local cluster unless --cluster names one.
 By default rounds run in lockstep: all members upload at once, and updates are generated and versions checked outside the
 timed phase. With --step-seconds or --training-seconds each member runs on its own, in pipelined rounds.
 
+--server-mbit, --region-round-trip, --member-round-trip and --member-loss put the local cluster on an emulated network
+in private namespaces, which needs root on Linux.
+
 --faults needs the binary of "make build-faults". Its power loss and full disks need root on Linux; without it the report
 names them as unavailable.`,
 		Example: `  sparsemerge bench --members 400 --parameters 40000000 --rounds 10 --links 5-50 --step-seconds 1 --json
+  sparsemerge bench --links 5-50 --step-seconds 1 --server-mbit 1000 --region-round-trip 80ms --member-round-trip 50-150ms --member-loss 0.5%
   sparsemerge bench --members 100 --parameters 200000 --training-seconds 0.05 --deadline-seconds 5 --faults --fault-count 60`,
 		Args: cobra.NoArgs,
 	}
@@ -65,9 +70,13 @@ names them as unavailable.`,
 	flags.IntVar(&options.CoordinatorCount, "coordinators", 3, "coordinators of the local cluster")
 	flags.IntVar(&options.AggregatorCount, "aggregators", 4, "aggregators of the local cluster")
 	flags.IntVar(&options.ServerCoreCount, "server-cores", 0, "pin each local server to this many cores of its own, on Linux (default unpinned)")
+	flags.Float64Var(&options.ServerMbit, "server-mbit", 0, "link speed of each local server in Mbit/s, on an emulated network (default unlimited)")
+	flags.DurationVar(&options.RegionRoundTrip, "region-round-trip", 0, "round trip between the three regions of the local servers, such as 80ms")
+	flags.Var(&options.MemberRoundTrips, "member-round-trip", "range of the round trips between a member and the servers, such as 50-150ms")
+	flags.Var(&options.MemberLoss, "member-loss", "packet loss on the members' links in each direction, such as 0.5%")
 	flags.StringVar(&options.Directory, "work-directory", os.TempDir(), "`directory` in which a temporary one holds the local cluster; its disk affects the results")
 	flags.BoolVar(&keepFiles, "keep", false, "keep the temporary directory, as after a violation")
-	for _, name := range []string{"faults", "coordinators", "aggregators", "server-cores"} {
+	for _, name := range []string{"faults", "coordinators", "aggregators", "server-cores", "server-mbit", "region-round-trip", "member-round-trip", "member-loss"} {
 		command.MarkFlagsMutuallyExclusive(clusterFlag, name)
 	}
 	for _, name := range []string{"duration", "agents", "hostile", "delaying", "cohort"} {
@@ -96,6 +105,11 @@ names them as unavailable.`,
 		}
 		if condition.HasFaults && options.CoordinatorCount < 3 {
 			return withExitCode(exitUsage, fmt.Errorf("--coordinators is %d, but --faults needs at least 3", options.CoordinatorCount))
+		}
+		if options.NeedsEmulatedNetwork() {
+			if err := wan.EnterPrivateNamespace(); err != nil {
+				return err
+			}
 		}
 		if options.Directory, err = os.MkdirTemp(options.Directory, "sparsemerge-bench-"); err != nil {
 			return fmt.Errorf("create a directory in --work-directory: %w", err)
@@ -142,8 +156,10 @@ func printBenchReport(output io.Writer, report bench.Report) {
 	fmt.Fprintf(output, "Server CPU per update\t%.4f s\nLargest server\t%d MiB\n", report.CPUSecondsPerUpdate, report.PeakResidentBytes>>20)
 	fmt.Fprintf(output, "Shard imbalance\t%.3f\nLongest pause\t%.2f s\n", report.ShardImbalance, report.PauseMaxSeconds)
 	fmt.Fprintf(output, "Lowest inclusion\t%.0f%%\nLongest missed streak\t%d rounds\n", 100*report.InclusionRateMin, report.LongestMissedStreak)
+	fmt.Fprintf(output, "Saved\t%.1f MB/s\nUploaded but not saved\t%.0f%%\n", float64(report.SavedBytesPerSecond)/1e6, 100*report.UnsavedUploadShare)
+	fmt.Fprintf(output, "This machine\t%s\n", report.Machine)
 	if report.TrainingFractionMedian > 0 {
-		fmt.Fprintf(output, "Time between versions\t%.1f s\n", report.VersionIntervalSeconds)
+		fmt.Fprintf(output, "Time between versions\t%.1f s\nLongest round\t%.2f times that\n", report.VersionIntervalSeconds, report.LongestRoundToMedian)
 		fmt.Fprintf(output, "Median training time\t%.0f%% of the run\n", 100*report.TrainingFractionMedian)
 	}
 	if report.FailoverMaxSeconds != nil {
@@ -153,5 +169,12 @@ func printBenchReport(output io.Writer, report bench.Report) {
 	for _, name := range slices.Sorted(maps.Keys(report.Stages)) {
 		stage := report.Stages[name]
 		fmt.Fprintf(output, "%s\t%d\t%.3f\t%.3f\t%.3f\n", name, stage.Count, stage.Median, stage.P99, stage.Max)
+	}
+	fmt.Fprint(output, "\nSERVER, PER ROUND\tIN (MB)\tOUT (MB)\tFSYNCED (MB)\tCPU (s)\tPEAK (MB)\n")
+	roundCount := float64(max(1, report.RoundsPublished))
+	for _, name := range slices.Sorted(maps.Keys(report.Servers)) {
+		server := report.Servers[name]
+		fmt.Fprintf(output, "%s\t%.0f\t%.0f\t%.0f\t%.1f\t%d\n", name, float64(server.ReceivedBytes)/1e6/roundCount, float64(server.SentBytes)/1e6/roundCount,
+			float64(server.FsyncedBytes)/1e6/roundCount, server.CPUSeconds/roundCount, server.PeakResidentBytes/1e6)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"sparsemerge/internal/operator/localcluster"
 	"sparsemerge/internal/testbed/loadgen"
+	"sparsemerge/internal/testbed/wan"
 )
 
 // FaultInjector controls the links, disks and processes of a local cluster. Package faults implements it, and is linked
@@ -13,8 +14,9 @@ type FaultInjector interface {
 	// AttachCluster takes control of cluster before its nodes start, and returns the dialer of the simulated members.
 	AttachCluster(cluster *localcluster.Cluster, options Options) (loadgen.DialFunc, error)
 	AttachWorkload(workload *loadgen.Workload)
-	// AttachAgent returns the data directory and the proxy URL with which the agent must be enrolled.
-	AttachAgent(agent *localcluster.Process) (dataDirectory, proxy string, err error)
+	// AttachAgent returns the data directory and the proxy URL with which the agent must be enrolled. host is nil
+	// without an emulated network.
+	AttachAgent(agent *localcluster.Process, host *wan.Host) (dataDirectory, proxy string, err error)
 	// AttachTrainers receives one trainer for each call of AttachAgent, in the same order.
 	AttachTrainers(trainers []*loadgen.Trainer)
 	// RunSchedule injects faults until ctx ends, and returns with the last one healed.

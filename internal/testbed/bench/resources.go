@@ -31,6 +31,7 @@ type ResourceReport struct {
 	PeakResidentBytes         int64   `json:"server_peak_rss_bytes"`
 	WallSeconds               float64 `json:"wall_seconds"`
 
+	Machine MachineReport          `json:"machine"`
 	Servers map[string]ServerUsage `json:"servers"`
 	// Usage has the maxima over the servers in consecutive intervals of the benchmark.
 	Usage []Usage `json:"usage,omitempty"`
@@ -40,6 +41,10 @@ type ResourceReport struct {
 type ServerUsage struct {
 	CPUSeconds        float64 `json:"cpu_seconds"`
 	PeakResidentBytes int64   `json:"peak_rss_bytes"`
+	// ReceivedBytes and SentBytes are those of the server's network namespace, and absent if the local servers share one.
+	ReceivedBytes int64 `json:"received_bytes,omitempty"`
+	SentBytes     int64 `json:"sent_bytes,omitempty"`
+	FsyncedBytes  int64 `json:"fsynced_bytes"`
 }
 
 // Usage is the largest memory and disk use of any server up to a version. DiskBytes is 0 for a cluster that was given.
@@ -50,15 +55,17 @@ type Usage struct {
 }
 
 type processMetrics struct {
-	startTime, cpuSeconds            float64
-	residentBytes, peakResidentBytes int64
+	startTime     float64
+	residentBytes int64
+	ServerUsage
 }
 
 // sampler reads the servers' metrics periodically. A killed server's last CPU use, since its last sample, is lost.
 type sampler struct {
-	session   *Session
-	startTime time.Time
-	stop      func()
+	session    *Session
+	startTime  time.Time
+	startUsage machineUsage
+	stop       func()
 
 	mutex    sync.Mutex
 	previous map[string]processMetrics
@@ -67,7 +74,7 @@ type sampler struct {
 }
 
 func startSampler(ctx context.Context, session *Session) *sampler {
-	s := &sampler{session: session, startTime: time.Now(), previous: map[string]processMetrics{}, servers: map[string]ServerUsage{}}
+	s := &sampler{session: session, startTime: time.Now(), startUsage: readMachineUsage(), previous: map[string]processMetrics{}, servers: map[string]ServerUsage{}}
 	s.takeSample(ctx)
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var group sync.WaitGroup
@@ -101,19 +108,24 @@ func (s *sampler) takeSample(ctx context.Context) {
 			defer s.mutex.Unlock()
 			server := s.servers[node.Name]
 			if previous, found := s.previous[node.Name]; found {
-				server.CPUSeconds += metrics.cpuSeconds
-				if previous.startTime == metrics.startTime {
-					server.CPUSeconds -= previous.cpuSeconds
+				if previous.startTime != metrics.startTime { // The namespace's counters outlive the process.
+					previous.CPUSeconds, previous.FsyncedBytes = 0, 0
+				}
+				server.CPUSeconds += metrics.CPUSeconds - previous.CPUSeconds
+				server.FsyncedBytes += metrics.FsyncedBytes - previous.FsyncedBytes
+				if s.session.Cluster == nil || s.session.options.Network != nil {
+					server.ReceivedBytes += max(0, metrics.ReceivedBytes-previous.ReceivedBytes)
+					server.SentBytes += max(0, metrics.SentBytes-previous.SentBytes)
 				}
 			}
-			server.PeakResidentBytes = max(server.PeakResidentBytes, metrics.peakResidentBytes)
+			server.PeakResidentBytes = max(server.PeakResidentBytes, metrics.PeakResidentBytes)
 			s.previous[node.Name], s.servers[node.Name] = metrics, server
 			usage.ResidentBytes = max(usage.ResidentBytes, metrics.residentBytes)
 		})
 	}
 	group.Wait()
 	if cluster := s.session.Cluster; cluster != nil {
-		for _, node := range cluster.Coordinators {
+		for _, node := range cluster.ListNodes() {
 			usage.DiskBytes = max(usage.DiskBytes, measureDirectory(node.DataDirectory))
 		}
 	}
@@ -132,19 +144,20 @@ func (s *sampler) readMetrics(ctx context.Context, node provision.Node) (metrics
 	defer response.Body.Close()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(response.Body)
-	getValue := func(name string) float64 {
-		samples := families[name].GetMetric()
-		if len(samples) == 0 {
-			err = fmt.Errorf("response with status %d has no metric %s", response.StatusCode, name)
-			return 0
+	if err == nil && families["process_cpu_seconds_total"] == nil {
+		err = fmt.Errorf("response with status %d has no process metrics", response.StatusCode)
+	}
+	getValue := func(name string) (value float64) { // Only Linux has all metrics.
+		for _, sample := range families[name].GetMetric() {
+			value += sample.GetGauge().GetValue() + sample.GetCounter().GetValue()
 		}
-		return samples[0].GetGauge().GetValue() + samples[0].GetCounter().GetValue()
+		return value
 	}
-	metrics = processMetrics{
-		startTime: getValue("process_start_time_seconds"), cpuSeconds: getValue("process_cpu_seconds_total"),
-		residentBytes: int64(getValue("process_resident_memory_bytes")), peakResidentBytes: int64(getValue("sparsemerge_peak_resident_memory_bytes")),
-	}
-	return metrics, err
+	return processMetrics{getValue("process_start_time_seconds"), int64(getValue("process_resident_memory_bytes")), ServerUsage{
+		CPUSeconds: getValue("process_cpu_seconds_total"), PeakResidentBytes: int64(getValue("sparsemerge_peak_resident_memory_bytes")),
+		ReceivedBytes: int64(getValue("process_network_receive_bytes_total")), SentBytes: int64(getValue("process_network_transmit_bytes_total")),
+		FsyncedBytes: int64(getValue("sparsemerge_fsynced_bytes_total")),
+	}}, err
 }
 
 // measureDirectory returns the size of the files below directory. It skips files that are deleted meanwhile.
@@ -165,6 +178,7 @@ func (s *sampler) buildReport(ctx context.Context, workload loadgen.Report) Reso
 	s.stop()
 	s.takeSample(ctx)
 	report := ResourceReport{Servers: s.servers, WallSeconds: time.Since(s.startTime).Seconds()}
+	report.Machine = buildMachineReport(s.session.options, s.startUsage, report.WallSeconds)
 	for _, node := range s.session.Operator.ListNodes() {
 		server, found := s.servers[node.Name]
 		if !found {

@@ -9,13 +9,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
+	"time"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
 	"sparsemerge/internal/operator"
 	"sparsemerge/internal/operator/localcluster"
 	"sparsemerge/internal/testbed/loadgen"
+	"sparsemerge/internal/testbed/wan"
 )
 
 // Options describe a benchmark.
@@ -28,6 +29,9 @@ type Options struct {
 	CoordinatorCount, AggregatorCount int
 	// ServerCoreCount, if positive, pins each local server to that many cores of its own, with taskset.
 	ServerCoreCount int
+	// ServerMbit limits each local server's link, and RegionRoundTrip separates the regions.
+	ServerMbit      float64
+	RegionRoundTrip time.Duration
 	// Binary is the sparsemerge executable. The default is the running executable.
 	Binary string
 	// Injector, unless nil, controls the links and disks of the local cluster.
@@ -83,6 +87,9 @@ func StartSession(ctx context.Context, options Options) (_ *Session, err error) 
 	if err := s.Workload.CreateRun(ctx); err != nil {
 		return nil, err
 	}
+	if s.options.Network != nil {
+		s.limitServerLinks()
+	}
 	for _, startTrainer := range trainerStarts {
 		startTrainer()
 	}
@@ -95,20 +102,22 @@ func StartSession(ctx context.Context, options Options) (_ *Session, err error) 
 
 func (s *Session) startCluster(ctx context.Context) (err error) {
 	options := &s.options
-	s.Cluster, err = localcluster.CreateCluster(filepath.Join(options.Directory, "cluster"), localcluster.Options{
-		CoordinatorCount: options.CoordinatorCount, AggregatorCount: options.AggregatorCount, Binary: options.Binary,
-	})
-	if err != nil {
+	clusterOptions := localcluster.Options{CoordinatorCount: options.CoordinatorCount, AggregatorCount: options.AggregatorCount, Binary: options.Binary}
+	if options.NeedsEmulatedNetwork() {
+		if options.Network, err = wan.NewNetwork(options.RegionRoundTrip); err != nil {
+			return err
+		}
+		clusterOptions.AllocateAddress = s.addServerHost
+	}
+	if s.Cluster, err = localcluster.CreateCluster(filepath.Join(options.Directory, "cluster"), clusterOptions); err != nil {
 		return err
 	}
 	s.Operator = s.Cluster.Operator
-	if coreCount, nodes := options.ServerCoreCount, s.Cluster.ListNodes(); coreCount*len(nodes) > runtime.NumCPU() {
-		return fmt.Errorf("%d servers with %d cores each need more than this machine's %d cores", len(nodes), coreCount, runtime.NumCPU())
-	} else if coreCount > 0 {
-		for index, node := range nodes {
-			cores := fmt.Sprintf("%d-%d", index*coreCount, (index+1)*coreCount-1)
-			node.Binary, node.Arguments = "taskset", append([]string{"--cpu-list", cores, node.Binary}, node.Arguments...)
-		}
+	if options.Network != nil {
+		s.moveNodesToHosts()
+	}
+	if err := pinNodes(s.Cluster.ListNodes(), options.ServerCoreCount); err != nil {
+		return err
 	}
 	if options.Injector != nil {
 		if options.DialContext, err = options.Injector.AttachCluster(s.Cluster, *options); err != nil {
@@ -125,9 +134,15 @@ func (s *Session) startAgent(ctx context.Context, name string, invitation protoc
 		return nil, err
 	}
 	process := &localcluster.Process{Name: name, Binary: cmp.Or(s.options.Binary, executable), LogPath: filepath.Join(s.options.Directory, name+".log")}
+	var host *wan.Host
+	if network := s.options.Network; network != nil {
+		if host, err = network.AddAgent(s.options.GetMemberLink(0)); err != nil {
+			return nil, err
+		}
+	}
 	dataDirectory, proxy := filepath.Join(s.options.Directory, name), ""
 	if s.options.Injector != nil {
-		if dataDirectory, proxy, err = s.options.Injector.AttachAgent(process); err != nil {
+		if dataDirectory, proxy, err = s.options.Injector.AttachAgent(process, host); err != nil {
 			return nil, err
 		}
 	}
@@ -135,7 +150,9 @@ func (s *Session) startAgent(ctx context.Context, name string, invitation protoc
 	if err != nil {
 		return nil, fmt.Errorf("enrol %s: %w", name, err)
 	}
-	process.Arguments = []string{"member", "agent", "--directory", dataDirectory, "--exit-with-stdin"}
+	if process.Arguments = []string{"member", "agent", "--directory", dataDirectory, "--exit-with-stdin"}; host != nil {
+		process.Binary, process.Arguments = host.WrapCommand(process.Binary, process.Arguments)
+	}
 	s.agents = append(s.agents, process)
 	return func() {
 		s.Trainers = append(s.Trainers, s.Workload.StartTrainer(dataDirectory, identity.Member))
@@ -162,6 +179,9 @@ func (s *Session) Close() (err error) {
 	}
 	if s.options.Injector != nil {
 		err = errors.Join(err, s.options.Injector.Close())
+	}
+	if s.options.Network != nil {
+		err = errors.Join(err, s.options.Network.Close())
 	}
 	return err
 }

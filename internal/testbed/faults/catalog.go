@@ -38,6 +38,8 @@ type kind struct {
 	// mayBlockRounds marks a fault that takes a majority or all members away, so that rounds resume only when it is healed.
 	mayBlockRounds bool
 	needsLoopDisk  bool
+	// needsProxies marks a fault that is unavailable on an emulated network.
+	needsProxies bool
 	// isAppended marks a fault that follows the shuffled ones, so that it changes no seed's order or parameters of those.
 	isAppended bool
 	inject     func(ctx context.Context, i injection) (heal func() error, err error)
@@ -101,7 +103,7 @@ var catalog = []kind{
 	}},
 	{name: "old_disk", roles: diskRoles, inject: injectOldDisk},
 	{name: "wrong_clock", roles: processRoles, inject: injectWrongClock},
-	{name: "wrong_sums", roles: []Role{RoleAggregator}, inject: func(ctx context.Context, i injection) (func() error, error) {
+	{name: "wrong_sums", roles: []Role{RoleAggregator}, needsProxies: true, inject: func(ctx context.Context, i injection) (func() error, error) {
 		answered, heal, err := i.ServeWrongSums(i.target)
 		if err == nil {
 			select {

@@ -6,6 +6,7 @@ import (
 	"sparsemerge/internal/operator/localcluster"
 	"sparsemerge/internal/testbed/bench"
 	"sparsemerge/internal/testbed/loadgen"
+	"sparsemerge/internal/testbed/wan"
 )
 
 // A disk is a sparse file of baseDiskSize plus diskSizePerUpdateByte times the uploads of one round, plus
@@ -29,7 +30,7 @@ type Injector struct {
 func (i *Injector) AttachCluster(cluster *localcluster.Cluster, options bench.Options) (_ loadgen.DialFunc, err error) {
 	updateSize := int64(4 * float64(options.ParameterCount) / options.Compression)
 	diskSize := baseDiskSize + diskSizePerUpdateByte*int64(options.MemberCount)*updateSize + diskSizePerParameter*int64(options.ParameterCount)
-	if i.Testbed, err = NewTestbed(cluster, filepath.Join(options.Directory, "disks"), diskSize); err != nil {
+	if i.Testbed, err = NewTestbed(cluster, options.Network, filepath.Join(options.Directory, "disks"), diskSize); err != nil {
 		return nil, err
 	}
 	i.seed = options.Seed
@@ -39,9 +40,13 @@ func (i *Injector) AttachCluster(cluster *localcluster.Cluster, options bench.Op
 // AttachWorkload sets the workload under which faults are injected.
 func (i *Injector) AttachWorkload(workload *loadgen.Workload) { i.workload = workload }
 
-// AttachAgent gives agent a disk, and a proxy with the slowest link.
-func (i *Injector) AttachAgent(agent *localcluster.Process) (dataDirectory, proxy string, err error) {
-	proxy, err = i.Testbed.Network.StartProxy(i.workload.ShapeLink(i.Testbed.Network.GetDialer(agent.Name), 0))
+// AttachAgent gives agent a disk, and a proxy with the slowest link unless it has a host.
+func (i *Injector) AttachAgent(agent *localcluster.Process, host *wan.Host) (dataDirectory, proxy string, err error) {
+	if host != nil {
+		i.Testbed.Network.hostNames.Store(host.Address, agent.Name)
+	} else {
+		proxy, err = i.Testbed.Network.StartProxy(i.workload.ShapeLink(i.Testbed.Network.GetDialer(agent.Name), 0))
+	}
 	return i.Testbed.AddAgent(agent).DataDirectory, proxy, err
 }
 

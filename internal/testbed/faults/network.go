@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/platform/wait"
+	"sparsemerge/internal/testbed/wan"
 )
 
 const (
@@ -45,6 +46,9 @@ type Rule struct {
 // Network carries the connections between named processes and applies rules to them.
 type Network struct {
 	names map[string]string // by address; the only destinations that can be reached
+	// emulation, if set, takes the place of the proxies. hostNames maps the netip.Addr of its servers and agents to their names.
+	emulation *wan.Network
+	hostNames sync.Map
 
 	mutex   sync.RWMutex
 	rules   []*Rule

@@ -57,7 +57,7 @@ func NewSchedule(testbed *Testbed, load *loadgen.Workload, seed uint64) *Schedul
 	}
 	for index := range catalog {
 		for _, role := range catalog[index].roles {
-			if hasTargets[role] && (testbed.DiskError == nil || !catalog[index].needsLoopDisk) {
+			if hasTargets[role] && (testbed.DiskError == nil || !catalog[index].needsLoopDisk) && (testbed.Network.emulation == nil || !catalog[index].needsProxies) {
 				s.faults = append(s.faults, fault{&catalog[index], role})
 			}
 		}

@@ -14,6 +14,7 @@ import (
 	"sparsemerge/internal/operator/localcluster"
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/testbed/loadgen"
+	"sparsemerge/internal/testbed/wan"
 )
 
 const (
@@ -48,14 +49,17 @@ type Testbed struct {
 	corruptedBlobs map[string]bool
 }
 
-// NewTestbed routes the connections of cluster, whose nodes must not have started, through proxies, and gives each
+// NewTestbed routes the connections of cluster, whose nodes must not have started, through proxies unless emulation is set, and gives each
 // coordinator a file system of diskSize bytes in directory. The caller must call Close after closing the cluster.
-func NewTestbed(cluster *localcluster.Cluster, directory string, diskSize int64) (_ *Testbed, err error) {
+func NewTestbed(cluster *localcluster.Cluster, emulation *wan.Network, directory string, diskSize int64) (_ *Testbed, err error) {
 	names := map[string]string{}
 	for _, node := range cluster.ListNodes() {
 		names[node.Address] = node.Name
 	}
 	b := &Testbed{Cluster: cluster, Network: newNetwork(names), directory: directory, diskSize: diskSize, corruptedBlobs: map[string]bool{}}
+	if emulation != nil {
+		b.Network.attachEmulation(emulation)
+	}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, b.Close())
@@ -74,8 +78,10 @@ func NewTestbed(cluster *localcluster.Cluster, directory string, diskSize int64)
 		} else {
 			b.Aggregators = append(b.Aggregators, target)
 		}
-		if settings.Proxy, err = b.Network.StartProxy(b.Network.GetDialer(node.Name)); err != nil {
-			return nil, err
+		if emulation == nil {
+			if settings.Proxy, err = b.Network.StartProxy(b.Network.GetDialer(node.Name)); err != nil {
+				return nil, err
+			}
 		}
 		if err := config.WriteNode(node.Directory, settings); err != nil {
 			return nil, err

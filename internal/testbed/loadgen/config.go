@@ -9,6 +9,7 @@ import (
 
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/testbed/wan"
 )
 
 // Config describes a workload.
@@ -24,6 +25,10 @@ type Config struct {
 	ParameterCount int
 	Seed           uint64
 	Links          LinkRange
+	// Network, if set, carries the members' connections, with MemberRoundTrips and MemberLoss.
+	Network          *wan.Network
+	MemberRoundTrips RoundTripRange
+	MemberLoss       LossRate
 
 	// TrainingSeconds is the run's setting, and StepSeconds the time of a member's step. If both are 0, rounds run in
 	// lockstep: all updates are generated, then all members upload at once and download the version, then the version

@@ -2,14 +2,15 @@ package loadgen
 
 import (
 	"context"
-	"fmt"
+	"math"
 	"net"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"sparsemerge/internal/platform/tcp"
+	"sparsemerge/internal/testbed/wan"
 )
 
 const (
@@ -18,38 +19,7 @@ const (
 	linkBurst = 20 * time.Millisecond
 )
 
-// LinkRange is the range of the members' link speeds in Mbit/s. The zero value leaves links unshaped.
-// It implements pflag.Value with the text form "5-50", or "5" for equal links.
-type LinkRange struct {
-	Minimum, Maximum float64
-}
-
-func (r *LinkRange) String() string {
-	if r.Minimum == 0 {
-		return ""
-	}
-	return fmt.Sprintf("%g-%g", r.Minimum, r.Maximum)
-}
-
-// Type names the value in usage text.
-func (*LinkRange) Type() string { return "MIN-MAX" }
-
-// Set parses the text form.
-func (r *LinkRange) Set(text string) error {
-	minimumText, maximumText, isRange := strings.Cut(text, "-")
-	if !isRange {
-		maximumText = minimumText
-	}
-	minimum, minimumError := strconv.ParseFloat(minimumText, 64)
-	maximum, maximumError := strconv.ParseFloat(maximumText, 64)
-	if isValid := minimum >= 0.1 && minimum <= maximum && maximum <= 1e6; minimumError != nil || maximumError != nil || !isValid {
-		return fmt.Errorf("link range is %q, expected ascending speeds of 0.1 to 1000000 Mbit/s such as 5-50", text)
-	}
-	*r = LinkRange{minimum, maximum}
-	return nil
-}
-
-// link is one member's full-duplex access link, which all of its connections share. It limits TLS bytes, so TCP and IP
+// link is one member's full-duplex access link without an emulated network, which all of its connections share. It limits TLS bytes, so TCP and IP
 // headers are free, and it adds no delay.
 type link struct {
 	upload, download *rate.Limiter
@@ -60,18 +30,33 @@ type link struct {
 // DialFunc opens a connection, as net.Dialer.DialContext does.
 type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// ShapeLink returns dial, or the default dialer if it is nil, behind a new link with the speed of the member with the given
-// index. Speeds rise linearly with the index.
+// GetMemberLink returns the link of the member with the given index. Speeds rise linearly with the index. Round trips are
+// spread evenly and independently of them, but member 0 also has the longest.
+func (c Config) GetMemberLink(index int) wan.Link {
+	milliseconds := c.MemberRoundTrips.getQuantile(1 - math.Mod(float64(index)*math.Phi, 1))
+	return wan.Link{
+		Mbit:      c.Links.getQuantile(min(1, float64(index)/float64(max(1, c.getHonestCount()-1)))),
+		RoundTrip: time.Duration(milliseconds * float64(time.Millisecond)), Loss: float64(c.MemberLoss),
+	}
+}
+
+// connectMember returns the dialer of the member with the given index.
+func (w *Workload) connectMember(index int) DialFunc {
+	if network := w.config.Network; network != nil {
+		return network.AddMember(w.config.GetMemberLink(index)).Dial
+	}
+	return w.ShapeLink(w.config.DialContext, index)
+}
+
+// ShapeLink returns dial, or the default dialer if it is nil, behind a new link with the speed of the member with the given index.
 func (w *Workload) ShapeLink(dial DialFunc, index int) DialFunc {
 	if dial == nil {
-		dial = new(net.Dialer).DialContext
+		dial = tcp.Dial
 	}
-	speeds := w.config.Links
-	if speeds.Minimum == 0 {
+	limit := w.config.GetMemberLink(index).Mbit * bytesPerMegabit
+	if limit == 0 {
 		return dial
 	}
-	quantile := min(1, float64(index)/float64(max(1, w.config.getHonestCount()-1)))
-	limit := (speeds.Minimum + quantile*(speeds.Maximum-speeds.Minimum)) * bytesPerMegabit
 	burst := int(limit * linkBurst.Seconds())
 	shared := &link{rate.NewLimiter(rate.Limit(limit), burst), rate.NewLimiter(rate.Limit(limit), burst), &w.isShaped}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -152,13 +152,14 @@ func (m *member) sendTimedUpload(ctx context.Context, update *upload) (transferT
 			sentTime.CompareAndSwap(nil, new(time.Now()))
 		}
 	}})
+	var sentBytes atomic.Int64
 	recorder.beginUpload(update)
-	result, err := m.sendUpload(ctx, update)
+	result, err := m.sendUpload(context.WithValue(ctx, uploadCounterKey{}, &sentBytes), update)
 	if err != nil {
 		recorder.abandonUpload(update)
 		return 0, err
 	}
-	recorder.endUpload(update, result.Receipt.Outcome, sentTime.Load())
+	recorder.endUpload(update, result.Receipt.Outcome, sentTime.Load(), sentBytes.Load())
 	if m.firstUpload == nil && m.index < resenderCount {
 		m.firstUpload = update
 	}

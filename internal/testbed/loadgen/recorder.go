@@ -76,6 +76,14 @@ type recorder struct {
 	statusVersion                            uint32
 	imbalance                                float64
 
+	// uploadedBytes and savedBytes leave round 1 out.
+	uploadedBytes, savedBytes int64
+	// publishedBytes is savedBytes at publicationTime.
+	publishedBytes       int64
+	firstPublicationTime time.Time
+	// TakeLongestRound resets longestRound.
+	longestRound time.Duration
+
 	trainingTimes map[uint32]time.Duration
 	// Members ran on their own from the opening of round 1, startTime, until endTime.
 	startTime, endTime time.Time
@@ -149,8 +157,12 @@ func (r *recorder) recordView(view client.View) {
 		r.recordClose(view.Version)
 		r.restartPause()
 		r.addSample(stagePublication, time.Since(r.getTimeline(view.Version).closed))
-		if r.version > 0 {
-			r.addSample(stageRound, time.Since(r.publicationTime)/time.Duration(view.Version-r.version))
+		if r.publishedBytes = r.savedBytes; r.version == 0 {
+			r.firstPublicationTime = time.Now()
+		} else {
+			duration := time.Since(r.publicationTime) / time.Duration(view.Version-r.version)
+			r.longestRound = max(r.longestRound, duration)
+			r.addSample(stageRound, duration)
 		}
 		r.version, r.publicationTime = view.Version, time.Now()
 	}
@@ -234,13 +246,16 @@ func (r *recorder) hasUploadBefore(cutoff time.Time) bool {
 }
 
 // endUpload records a reply. sentTime is nil if the reply came before the last byte was sent.
-func (r *recorder) endUpload(update *upload, outcome protocol.Outcome, sentTime *time.Time) {
+func (r *recorder) endUpload(update *upload, outcome protocol.Outcome, sentTime *time.Time, sentBytes int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.restartPause()
 	startTime := r.pendingUploads[update]
 	delete(r.pendingUploads, update)
 	r.maximumUploadSize = max(r.maximumUploadSize, len(update.content))
+	if update.round > 1 { // Round 1 has no schedule yet.
+		r.uploadedBytes += sentBytes
+	}
 	if sentTime != nil {
 		r.addSample(stageSend, sentTime.Sub(startTime))
 		r.addSample(stageAcknowledgement, time.Since(*sentTime))
@@ -251,6 +266,9 @@ func (r *recorder) endUpload(update *upload, outcome protocol.Outcome, sentTime 
 	switch events := r.getTimeline(update.round); outcome {
 	case protocol.OutcomeSaved:
 		r.counts[countSaved]++
+		if update.round > 1 {
+			r.savedBytes += int64(len(update.content))
+		}
 		if events.savedCount++; events.savedCount == events.quorumCount {
 			r.recordClose(update.round)
 		}

@@ -22,7 +22,10 @@ type Report struct {
 	ShardImbalance         float64 `json:"shard_imbalance"`
 	InclusionRateMin       float64 `json:"inclusion_rate_min"`
 	LongestMissedStreak    int     `json:"longest_missed_streak"`
+	UnsavedUploadShare     float64 `json:"unsaved_upload_share"`
+	SavedBytesPerSecond    int64   `json:"saved_bytes_per_second"`
 	// These are absent in lockstep.
+	LongestRoundToMedian   float64 `json:"longest_round_to_median,omitempty"`
 	VersionIntervalSeconds float64 `json:"version_interval_seconds,omitempty"`
 	TrainingFractionMedian float64 `json:"training_fraction_median,omitempty"`
 	TrainingFractionMin    float64 `json:"training_fraction_min,omitempty"`
@@ -81,6 +84,10 @@ func (w *Workload) BuildReport() Report {
 	if speed := w.config.Links.Minimum * bytesPerMegabit; speed > 0 {
 		report.SlowestTransferSeconds = (float64(r.maximumUploadSize) + deltaSizes.Max) / speed
 	}
+	if r.publishedBytes > 0 {
+		report.UnsavedUploadShare = roundFigure(1 - float64(r.savedBytes)/float64(r.uploadedBytes))
+		report.SavedBytesPerSecond = int64(float64(r.publishedBytes) / r.publicationTime.Sub(r.firstPublicationTime).Seconds())
+	}
 	var trainingFractions []float32
 	for _, m := range w.members {
 		if !m.isDelaying {
@@ -91,6 +98,9 @@ func (w *Workload) BuildReport() Report {
 	if !r.endTime.IsZero() {
 		report.TrainingFractionMedian, report.TrainingFractionMin = summarizeSamples(trainingFractions).Median, roundFigure(float64(slices.Min(trainingFractions)))
 		report.RoundToTargetMax, report.VersionIntervalSeconds = roundFigure(r.maximumRoundRatio), report.Stages[stageRound].Median
+		if rounds := report.Stages[stageRound]; rounds.Median > 0 {
+			report.LongestRoundToMedian = roundFigure(rounds.Max / rounds.Median)
+		}
 	}
 	return report
 }

@@ -138,11 +138,12 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 	if err != nil {
 		return nil, err
 	}
-	transport := client.TransportOptions{DialContext: w.ShapeLink(w.config.DialContext, index)}
+	transport := client.TransportOptions{DialContext: w.connectMember(index)}
 	httpClient, cacheHTTP, err := client.NewMemberHTTP(key, invitation.Authority, new(identity.RevocationList), transport)
 	if err != nil {
 		return nil, err
 	}
+	httpClient.Transport, cacheHTTP.Transport = countingTransport{httpClient.Transport}, countingTransport{cacheHTTP.Transport}
 	random := rand.New(rand.NewPCG(w.config.Seed, 1<<32+uint64(index)))
 	reverseIndex := w.config.getHonestCount() - 1 - index
 	m := &member{
@@ -223,7 +224,12 @@ func (w *Workload) createAndDownloadRun(ctx context.Context) (err error) {
 		if m.model, err = model.NewModel(w.Run, w.config.ParameterCount); err != nil {
 			return err
 		}
-		return m.model.SynchronizeVersion(ctx, m.client, 0)
+		copy(m.model.Values, w.values) // An emulated link would take minutes for version 0.
+		manifest, _, err := m.client.GetManifest(ctx, w.Run, 0)
+		if err != nil {
+			return err
+		}
+		return m.model.ValidateWeights(manifest)
 	})
 }
 

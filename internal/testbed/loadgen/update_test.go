@@ -122,3 +122,20 @@ func TestLinkRangeParsing(t *testing.T) {
 		require.ErrorContains(t, links.Set(text), "such as 5-50")
 	}
 }
+
+func TestRoundTripAndLossParsing(t *testing.T) {
+	var roundTrips RoundTripRange
+	var loss LossRate
+	for _, text := range []string{"50-150", "50-150ms", "50ms-150ms"} {
+		require.NoError(t, roundTrips.Set(text))
+		require.Equal(t, LinkRange{50, 150}, roundTrips.LinkRange)
+	}
+	for _, text := range []string{"0.5%", "0.005"} {
+		require.NoError(t, loss.Set(text))
+		require.InEpsilon(t, 0.005, float64(loss), 1e-9)
+	}
+	for _, text := range []string{"", "-1", "NaN", "2001", "1s"} {
+		require.ErrorContains(t, roundTrips.Set(text), "such as 50-150ms")
+		require.ErrorContains(t, loss.Set(text), "such as 0.5%")
+	}
+}

@@ -1,0 +1,60 @@
+package bench
+
+import (
+	"fmt"
+	"net/netip"
+
+	"sparsemerge/internal/operator/localcluster"
+	"sparsemerge/internal/testbed/wan"
+)
+
+const (
+	regionCount = 3
+	// serverPort is free on every host of an emulated network, because each has its own namespace.
+	serverPort = 7443
+)
+
+// NeedsEmulatedNetwork reports whether the process must call wan.EnterPrivateNamespace before StartSession.
+func (o Options) NeedsEmulatedNetwork() bool {
+	return o.ServerMbit > 0 || o.RegionRoundTrip > 0 || o.MemberRoundTrips.Maximum > 0 || o.MemberLoss > 0
+}
+
+// ValidateFields names the first setting that is out of range.
+func (o Options) ValidateFields() error {
+	if o.ServerMbit != 0 && !(o.ServerMbit >= 1 && o.ServerMbit <= 1e6) {
+		return fmt.Errorf("server speed is %g Mbit/s, expected 0 or 1 to 1000000", o.ServerMbit)
+	}
+	if o.RegionRoundTrip < 0 || o.RegionRoundTrip > wan.MaximumRoundTrip {
+		return fmt.Errorf("region round trip is %s, expected 0 to %s", o.RegionRoundTrip, wan.MaximumRoundTrip)
+	}
+	return o.Config.ValidateFields()
+}
+
+// GetRegion returns the region of node, from 0 to 2. The servers of each role are spread evenly.
+func GetRegion(node *localcluster.Node) int { return int(node.ID-1) % regionCount }
+
+// GetHost returns the host of a node on an emulated network.
+func GetHost(network *wan.Network, node *localcluster.Node) *wan.Host {
+	return network.GetHost(netip.MustParseAddrPort(node.Address).Addr())
+}
+
+func (s *Session) addServerHost() (address string, err error) {
+	host, err := s.options.Network.AddServer()
+	return netip.AddrPortFrom(host.Address, serverPort).String(), err
+}
+
+// moveNodesToHosts makes the nodes start in their namespaces, with unlimited links.
+func (s *Session) moveNodesToHosts() {
+	for _, node := range s.Cluster.ListNodes() {
+		host := GetHost(s.options.Network, node)
+		host.Region = GetRegion(node)
+		node.Binary, node.Arguments = host.WrapCommand(node.Binary, node.Arguments)
+	}
+}
+
+// limitServerLinks follows the creation of the run, whose version 0 would take longer than the measured rounds.
+func (s *Session) limitServerLinks() {
+	for _, node := range s.Cluster.ListNodes() {
+		GetHost(s.options.Network, node).SetLink(wan.Link{Mbit: s.options.ServerMbit})
+	}
+}
