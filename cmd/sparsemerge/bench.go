@@ -68,7 +68,8 @@ names them as unavailable.`,
 	flags.StringVar(&options.ClusterDirectory, clusterFlag, "", "`directory` of a running cluster that has no other run or members")
 	flags.IntVar(&options.GeneratorCount, "generators", 1, "with --cluster, the number of machines that run this same command, each for an equal share of --members")
 	flags.IntVar(&options.CoordinatorCount, "coordinators", 3, "coordinators of the local cluster")
-	flags.IntVar(&options.AggregatorCount, "aggregators", 4, "aggregators of the local cluster")
+	flags.IntVar(&options.AggregatorCount, "aggregators", 4, "aggregators of the local cluster that are no stores; 0 with --stores")
+	flags.IntVar(&options.StoreCount, "stores", 0, "stores of each coordinator of the local cluster")
 	flags.IntVar(&options.ServerCoreCount, "server-cores", 0, "pin each local server to this many cores of its own, on Linux (default unpinned)")
 	flags.Float64Var(&options.ServerMbit, "server-mbit", 0, "link speed of each local server in Mbit/s, on an emulated network (default unlimited)")
 	flags.DurationVar(&options.RegionRoundTrip, "region-round-trip", 0, "round trip between the three regions of the local servers, such as 80ms")
@@ -76,7 +77,7 @@ names them as unavailable.`,
 	flags.Var(&options.MemberLoss, "member-loss", "packet loss on the members' links in each direction, such as 0.5%")
 	flags.StringVar(&options.Directory, "work-directory", os.TempDir(), "`directory` in which a temporary one holds the local cluster; its disk affects the results")
 	flags.BoolVar(&keepFiles, "keep", false, "keep the temporary directory, as after a violation")
-	for _, name := range []string{"faults", "coordinators", "aggregators", "server-cores", "server-mbit", "region-round-trip", "member-round-trip", "member-loss"} {
+	for _, name := range []string{"faults", "coordinators", "aggregators", "stores", "server-cores", "server-mbit", "region-round-trip", "member-round-trip", "member-loss"} {
 		command.MarkFlagsMutuallyExclusive(clusterFlag, name)
 	}
 	for _, name := range []string{"duration", "agents", "hostile", "delaying", "cohort"} {
@@ -86,6 +87,9 @@ names them as unavailable.`,
 	command.RunE = func(*cobra.Command, []string) (err error) {
 		if count := options.GeneratorCount; count < 1 || options.MemberCount%count != 0 || (count > 1 && options.ClusterDirectory == "") {
 			return withExitCode(exitUsage, fmt.Errorf("--generators is %d, expected 1 or, with --cluster, a divisor of --members (%d)", count, options.MemberCount))
+		}
+		if options.StoreCount > 0 && !flags.Changed("aggregators") {
+			options.AggregatorCount = 0
 		}
 		options.MemberCount /= options.GeneratorCount
 		if condition.HasFaults {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 
@@ -30,8 +31,10 @@ func (o Options) ValidateFields() error {
 	return o.Config.ValidateFields()
 }
 
-// GetRegion returns the region of node, from 0 to 2. The servers of each role are spread evenly.
-func GetRegion(node *localcluster.Node) int { return int(node.ID-1) % regionCount }
+// GetRegion returns the region of node, from 0 to 2. A store is in that of its coordinator.
+func GetRegion(node *localcluster.Node) int {
+	return int(cmp.Or(node.Replica, node.ID)-1) % regionCount
+}
 
 // GetHost returns the host of a node on an emulated network.
 func GetHost(network *wan.Network, node *localcluster.Node) *wan.Host {

@@ -27,6 +27,8 @@ type Options struct {
 	// Directory is an existing, empty directory for the local cluster, the agents and their logs.
 	Directory                         string
 	CoordinatorCount, AggregatorCount int
+	// StoreCount is per coordinator.
+	StoreCount int
 	// ServerCoreCount, if positive, pins each local server to that many cores of its own, with taskset.
 	ServerCoreCount int
 	// ServerMbit limits each local server's link, and RegionRoundTrip separates the regions.
@@ -102,7 +104,7 @@ func StartSession(ctx context.Context, options Options) (_ *Session, err error) 
 
 func (s *Session) startCluster(ctx context.Context) (err error) {
 	options := &s.options
-	clusterOptions := localcluster.Options{CoordinatorCount: options.CoordinatorCount, AggregatorCount: options.AggregatorCount, Binary: options.Binary}
+	clusterOptions := localcluster.Options{CoordinatorCount: options.CoordinatorCount, AggregatorCount: options.AggregatorCount, StoreCount: options.StoreCount, Binary: options.Binary}
 	if options.NeedsEmulatedNetwork() {
 		if options.Network, err = wan.NewNetwork(options.RegionRoundTrip); err != nil {
 			return err
