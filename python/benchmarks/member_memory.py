@@ -8,7 +8,7 @@ import torch
 from peft import get_peft_model
 from transformers import AutoModelForCausalLM, LlamaConfig, PreTrainedModel
 
-from sparsemerge.training.attention import register_attention
+from sparsemerge.training.attention import replace_attention
 from sparsemerge.training.calibration import FACTORS_PER_RANK
 from sparsemerge.training.coordinate_map import CoordinateMap, TensorMap
 from sparsemerge.training.examples import Example
@@ -25,9 +25,9 @@ RANK, SEQUENCE_LENGTH, STEP_COUNT = 16, 256, 2
 def create_base_model() -> PreTrainedModel:
     """Copies one random tensor into every matrix, because initializing each takes minutes."""
     config = LlamaConfig(use_cache=False)
-    register_attention()
     with torch.device("meta"):
         model = AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
+    replace_attention(model)
     model.to_empty(device=CPU)
     model.model.rotary_emb = type(model.model.rotary_emb)(config)
     values = 0.01 * torch.randn(config.vocab_size * config.hidden_size)

@@ -20,7 +20,7 @@ from sparsemerge.errors import RunReplacedBeforeTrainingError, RunReplacedError,
 from sparsemerge.privacy.requirement import check_training_without_privacy
 from sparsemerge.privacy.withdrawal import request_discard
 from sparsemerge.training.adapter_creation import create_probe_tokens
-from sparsemerge.training.attention import correct_direct_attention, register_attention
+from sparsemerge.training.attention import use_attention
 from sparsemerge.training.calibration_text import encode_packaged_text
 from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.gradient_check import select_attention_kernel
@@ -164,7 +164,6 @@ class Member:
         if privacy and probe_tokens and tokenizer is not None:  # The probes are too short to rank close versions.
             public_tokens = encode_packaged_text(model, tokenizer, settings.sequence_length).tolist()
         keep_quantized_layers_differentiable(model)
-        register_attention()
         check_precision(model, settings.probe_tokens)
         task = self._agent.wait_for_task()
         if task.run_id != run.run_id:
@@ -177,7 +176,7 @@ class Member:
             if self.coordinate_map:
                 self._model_changes.enter_context(self.coordinate_map.attach_to_model(model, layout))
             self._model_changes.enter_context(master_weights.cast_on_access())
-            self._model_changes.enter_context(correct_direct_attention())
+            self._model_changes.enter_context(use_attention(model))
             self._model_changes.enter_context(select_attention_kernel(model, probe_tokens))
             self._model_changes.enter_context(watch_labels(model, settings.objective))
             if privacy:

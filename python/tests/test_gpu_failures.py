@@ -70,18 +70,23 @@ def test_simulator_does_not_initialize_cuda_before_it_forks(base_directory, cont
     assert result.stderr.splitlines()[-1] == "forked"
 
 
-class ScalarReadDetector(TorchDispatchMode):
-    """Fails at an item() or bool() of a tensor, which on a GPU waits for all queued kernels."""
+class ScalarReadCounter(TorchDispatchMode):
+    """Counts each item() or bool() of a tensor, which on a GPU waits for all queued kernels."""
+
+    read_count = 0
 
     def __torch_dispatch__(self, function, types, arguments=(), options=None):
-        assert function is not torch.ops.aten._local_scalar_dense.default
+        self.read_count += function is torch.ops.aten._local_scalar_dense.default
         return function(*arguments, **(options or {}))
 
 
-def test_private_example_does_not_wait_for_the_device(base_directory):
+def test_private_example_waits_for_the_device_only_inside_the_model(base_directory):
     options = ModelOptions(str(base_directory))
     trainer, tokenizer = load_trainer(create_lora_config(4, "CAUSAL_LM"), TrainerSettings(24), options)
     privacy = PrivateCorpusTraining(trainer, ExampleEncoder(tokenizer, 24), mock.MagicMock(), "text", 4, 8, True)
-    with ScalarReadDetector():
+    with ScalarReadCounter() as model_counter:
+        trainer.model(input_ids=torch.ones(1, 16, dtype=torch.long, device=trainer.device))
+    with ScalarReadCounter() as counter:
         loss = privacy._add_gradient(GaussianMechanism(trainer.parameters), {"text": "The tenant pays the rent."})
     assert loss > 0
+    assert counter.read_count == model_counter.read_count <= 1

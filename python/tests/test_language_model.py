@@ -223,9 +223,8 @@ def test_fused_attention_has_correct_gradients_with_large_logits(large_logit_dir
     assert check_loaded_trainer(large_logit_directory).uses_fast_kernels
 
 
-def test_attention_with_wrong_gradients_is_replaced(large_logit_directory, monkeypatch, request, caplog):
-    request.addfinalizer(lambda: (monkeypatch.undo(), attention.register_attention()))
-    monkeypatch.setattr(attention, "_compute_attention", attention.sdpa_attention_forward)
+def test_attention_with_wrong_gradients_is_replaced(large_logit_directory, monkeypatch, caplog):
+    monkeypatch.setattr(attention, "_center_keys", lambda key: key)
     assert not check_loaded_trainer(large_logit_directory).uses_fast_kernels
     assert "using slower kernels" in caplog.text
 

@@ -15,7 +15,6 @@ from tiny_models import create_model
 from transformers.integrations.sdpa_attention import sdpa_attention_forward
 
 import sparsemerge
-from sparsemerge.training import attention
 from sparsemerge.training.gradient_check import select_attention_kernel
 from sparsemerge.training.models import keep_quantized_layers_differentiable
 from sparsemerge.training.precision import check_precision
@@ -93,18 +92,16 @@ def test_16_bit_evaluation_does_not_round_the_model(consortium, base_directory, 
 
 
 @pytest.mark.parametrize("is_bypassed", [False, True], ids=["corrected", "replaced"])
-def test_model_that_calls_pytorch_attention_directly_has_correct_gradients(
-    consortium, base_directory, tmp_path, monkeypatch, caplog, is_bypassed
+def test_model_with_large_logits_has_correct_gradients_and_other_models_are_unchanged(
+    consortium, base_directory, tmp_path, caplog, is_bypassed
 ):
-    if is_bypassed:  # As in a model that has imported the function by its name.
-        monkeypatch.setattr(attention, "_center_keys", lambda key: key)
     transformers.AttentionInterface.register("direct", sdpa_attention_forward)
     base_model = transformers.AutoModelForCausalLM.from_pretrained(base_directory)
     for block in base_model.transformer.h:  # The keys share a large component, as those of Pythia do.
         block.attn.c_attn.bias.data[:64], block.attn.c_attn.bias.data[64:128] = 3, 5000
     base_model.save_pretrained(tmp_path / "changed")
     model = create_model(tmp_path / "changed", init_lora_weights=False)
-    model.config._attn_implementation = "direct"
+    model.config._attn_implementation = implementation = "direct" if is_bypassed else "sdpa"
     reference = copy.deepcopy(model).double()
     reference(TOKENS, labels=TOKENS).loss.backward()
     member_directory = start_run(consortium, model, base_directory, calibrate=False, rounds=1)
@@ -113,6 +110,8 @@ def test_model_that_calls_pytorch_attention_directly_has_correct_gradients(
     with sparsemerge.Member(member_directory) as member:
         for _ in member.iterate_rounds(model):
             model(TOKENS, labels=TOKENS).loss.backward()
+            assert torch.nn.functional.scaled_dot_product_attention is original_attention
+            assert transformers.AttentionInterface()["sdpa"] is sdpa_attention_forward
             break
 
     actual, expected = (
@@ -120,7 +119,7 @@ def test_model_that_calls_pytorch_attention_directly_has_correct_gradients(
         for item in (model, reference)
     )
     assert (actual - expected).norm() < 0.01 * expected.norm()
-    assert torch.nn.functional.scaled_dot_product_attention is original_attention
+    assert model.config._attn_implementation == implementation
     assert ("using slower kernels" in caplog.text) == is_bypassed
     assert torch.backends.cuda.flash_sdp_enabled()
 

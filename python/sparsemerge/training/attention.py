@@ -1,34 +1,45 @@
-"""Replaces the default attention of transformers: correct gradients with large logits, and faster bfloat16 on a CPU."""
+"""An attention for transformers' models: correct gradients with large logits, and faster bfloat16 on a CPU."""
 
 import contextlib
+from collections.abc import Iterator
 from typing import Any
-from unittest import mock
 
 import torch
 import transformers
 from transformers.integrations.sdpa_attention import sdpa_attention_forward
+from transformers.masking_utils import AttentionMaskInterface, sdpa_mask
 
 from sparsemerge.training.hardware import choose_attention
 
-
-def register_attention() -> None:
-    """Replaces the "sdpa" attention of every model in this process."""
-    transformers.AttentionInterface.register("sdpa", _compute_attention)
+IMPLEMENTATION = "sparsemerge"
 
 
-def correct_direct_attention() -> contextlib.AbstractContextManager[Any]:
-    """Gives the same correct gradients to a model that calls PyTorch's attention directly."""
-    compute_attention = torch.nn.functional.scaled_dot_product_attention
+def replace_attention(model: Any) -> bool:
+    """Selects this attention in place of "sdpa" in one model, and returns whether there was any.
 
-    def compute_centered_attention(query: Any, key: Any, *arguments: Any, **options: Any) -> torch.Tensor:
-        return compute_attention(query, key if key.is_nested else _center_keys(key), *arguments, **options)
+    transformers refuses that for the few models that call PyTorch directly. The gradient checks cover those.
+    """
+    transformers.AttentionInterface.register(IMPLEMENTATION, _compute_attention)
+    AttentionMaskInterface.register(IMPLEMENTATION, sdpa_mask)
+    return _switch_implementation(model, "sdpa", IMPLEMENTATION)
 
-    return mock.patch.object(torch.nn.functional, "scaled_dot_product_attention", compute_centered_attention)
+
+@contextlib.contextmanager
+def use_attention(model: Any) -> Iterator[None]:
+    """Applies replace_attention, and reverts it on exit."""
+    is_replaced = replace_attention(model)
+    try:
+        yield
+    finally:
+        if is_replaced:
+            _switch_implementation(model, IMPLEMENTATION, "sdpa")
 
 
-def assume_unpacked_sequences() -> contextlib.AbstractContextManager[Any]:
-    """Skips the search for several sequences in one row, for which transformers waits for the GPU in every pass."""
-    return mock.patch("transformers.masking_utils.find_packed_sequence_indices", lambda position_ids: None)
+def _switch_implementation(model: Any, old: str, new: str) -> bool:
+    configs = {"": model.config} | {name: getattr(model.config, name) for name in model.config.sub_configs}
+    if changes := {name: new for name, config in configs.items() if config and config._attn_implementation == old}:
+        model.set_attn_implementation(changes)
+    return bool(changes)
 
 
 def _compute_attention(module: Any, query: Any, key: Any, value: Any, attention_mask: Any, **options: Any) -> Any:

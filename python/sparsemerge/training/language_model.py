@@ -15,7 +15,6 @@ from transformers import BitsAndBytesConfig, PreTrainedTokenizerBase
 
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training import processes
-from sparsemerge.training.attention import assume_unpacked_sequences
 from sparsemerge.training.cross_entropy import sum_cross_entropy
 from sparsemerge.training.examples import Example, collate_examples, encode_public_text
 from sparsemerge.training.factor_cache import cache_factors
@@ -150,8 +149,7 @@ class LanguageModelTrainer:
         """Returns `scale` times the summed loss, and adds its gradients unless they are disabled."""
         # A blocking copy would wait until the GPU has finished the previous pass.
         inputs, targets = (tensor.to(self.device, non_blocking=True) for tensor in (inputs, targets))
-        with assume_unpacked_sequences():
-            logits = self.model(input_ids=inputs).logits.flatten(0, 1)
+        logits = self.model(input_ids=inputs).logits.flatten(0, 1)
         gradient = torch.empty_like(logits) if torch.is_grad_enabled() else None
         loss = sum_cross_entropy(logits, targets.flatten(), scale, gradient)
         if gradient is not None:

@@ -21,7 +21,7 @@ from transformers.modeling_layers import GradientCheckpointingLayer
 from transformers.pytorch_utils import Conv1D
 
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.training.attention import register_attention
+from sparsemerge.training.attention import replace_attention
 
 MODEL_CLASS_NAMES = {"CAUSAL_LM": "AutoModelForCausalLM", "SEQ_CLS": "AutoModelForSequenceClassification"}
 # The fused kernels of state-space mixers read these layers' weights directly, which bypasses an adapter.
@@ -56,7 +56,7 @@ def load_model(base_model: str, config: PeftConfig, **options: Any) -> PeftModel
     model.config.use_cache = model.config.get_text_config().use_cache = False
     model.name_or_path = model.config.name_or_path = config.base_model_name_or_path or str(base_model)
     keep_quantized_layers_differentiable(model)
-    register_attention()
+    replace_attention(model)
     if config.target_modules != "all-linear":
         return _add_adapter(model, config, config.target_modules)
     peft_model = _add_adapter(model, config, _select_target_modules(model))

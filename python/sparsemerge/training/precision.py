@@ -6,7 +6,6 @@ import logging
 import re
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
-from unittest import mock
 
 import torch
 from torch.nn.utils import parametrize
@@ -148,7 +147,8 @@ def _convert_model(model: torch.nn.Module, device: torch.device, dtype: torch.dt
         model_scope.enter_context(_convert_tensors(model.buffers(), device, None))
         model_scope.enter_context(_convert_tensors(set(model.parameters()) - block_parameters, device, dtype))
         for cast in (module for module in model.modules() if isinstance(module, _Cast)):
-            model_scope.enter_context(mock.patch.object(cast, "dtype", dtype))
+            model_scope.callback(setattr, cast, "dtype", cast.dtype)
+            cast.dtype = dtype
         for block in blocks:
             model_scope.enter_context(block.register_forward_pre_hook(convert_block))
             model_scope.enter_context(block.register_forward_hook(lambda *_: block_scope.close()))
