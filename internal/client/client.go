@@ -182,9 +182,11 @@ func (c *Client) retryAttempts(ctx context.Context, attempt func(address string,
 			}
 			outdated[address] = true
 		}
+		retryDelay := getRetryDelay(err)
 		if ctx.Err() == nil {
-			lastError = fmt.Errorf("%s: %w", address, err)
-			c.reportFailure(address, err)
+			if lastError = fmt.Errorf("%s: %w", address, err); retryDelay == 0 {
+				c.reportFailure(address, err)
+			}
 		}
 		if attemptCount == c.config.AttemptLimit && lastError != nil {
 			return fmt.Errorf("%w: %w", ErrUnreachable, lastError)
@@ -200,13 +202,26 @@ func (c *Client) retryAttempts(ctx context.Context, attempt func(address string,
 		if _, isFound := errors.AsType[*replicaFoundError](err); isFound && ctx.Err() == nil {
 			continue
 		}
-		if !wait.SleepForDuration(ctx, interval/2+rand.N(interval)) {
+		if !wait.SleepForDuration(ctx, addJitter(max(interval*2/3, retryDelay))) {
 			if lastError == nil {
 				return fmt.Errorf("%w: %w", ErrUnreachable, ctx.Err())
 			}
 			return fmt.Errorf("%w: %w; last failure: %w", ErrUnreachable, ctx.Err(), lastError)
 		}
 	}
+}
+
+// getRetryDelay returns the delay that a busy server has requested with err, or 0.
+func getRetryDelay(err error) time.Duration {
+	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
+		return protocol.ConvertSeconds(min(max(refusal.RetrySeconds, 0), maximumStallTimeout.Seconds()))
+	}
+	return 0
+}
+
+// addJitter returns a duration between delay and twice that, so that clients that failed together do not retry together.
+func addJitter(delay time.Duration) time.Duration {
+	return delay + rand.N(delay)
 }
 
 // callRoute sends the request with retries and passes the whole response body to decode. A decode error fails the attempt.
@@ -219,7 +234,11 @@ func (c *Client) callRoute(ctx context.Context, message request, decode func(con
 // callReplica is one attempt of callRoute. A bad signature may be from a key that is new to the client, so it then reads
 // the key epochs and calls decode again.
 func (c *Client) callReplica(ctx context.Context, address string, stallTimeout time.Duration, message request, decode func(content []byte) error) error {
-	content, err := c.readResponse(ctx, address, stallTimeout, message)
+	send := c.readResponse
+	if message.contentSize >= minimumResumableSize {
+		send = c.uploadContent
+	}
+	content, err := send(ctx, address, stallTimeout, message)
 	if err != nil {
 		return err
 	}

@@ -32,6 +32,10 @@ type request struct {
 	isForCache     bool
 	isView         bool
 	isManifest     bool
+	// upload is set if the body is resumable. Earlier attempts have then sent it up to uploadOffset, within uploadDuration.
+	upload         *uploadProgress
+	uploadOffset   int64
+	uploadDuration time.Duration
 	// onResponse, if set, receives the header of a successful response and the time since the attempt got its connection.
 	onResponse func(header http.Header, duration time.Duration)
 }
@@ -83,8 +87,11 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 				endSearch()
 			}
 		},
-		Got1xxResponse: func(int, textproto.MIMEHeader) error {
-			if timer.restartTimeout(); message.contentSize > 0 { // An upload cannot resume, so it keeps its whole timeout once it has begun.
+		Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
+			if message.upload != nil {
+				message.upload.confirmOffset(header.Get(protocol.HeaderUploadOffset))
+			}
+			if timer.restartTimeout(); message.contentSize > 0 { // Another server would need the whole upload, so it keeps its whole timeout once it has begun.
 				endSearch()
 			}
 			return nil
@@ -109,7 +116,7 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 			})
 		}
 		if message.onResponse != nil {
-			message.onResponse(response.Header, time.Since(connectionTime))
+			message.onResponse(response.Header, message.uploadDuration+time.Since(connectionTime))
 		}
 		return body, nil
 	}
@@ -130,9 +137,12 @@ func (c *Client) roundTrip(ctx context.Context, address string, message request)
 	if err != nil {
 		return nil, err
 	}
-	if message.contentSize > 0 {
-		httpRequest.Body = io.NopCloser(io.NewSectionReader(message.content, 0, message.contentSize))
-		httpRequest.ContentLength = message.contentSize
+	if size := message.contentSize - message.uploadOffset; size > 0 {
+		httpRequest.Body, httpRequest.ContentLength = io.NopCloser(io.NewSectionReader(message.content, message.uploadOffset, size)), size
+	}
+	if message.upload != nil {
+		httpRequest.Header.Set(protocol.HeaderUpload, message.upload.id)
+		httpRequest.Header.Set(protocol.HeaderUploadOffset, strconv.FormatInt(message.uploadOffset, 10))
 	}
 	httpRequest.Header.Set(protocol.HeaderHeartbeat, "1")
 	httpRequest.Header.Set(protocol.HeaderProtocol, strconv.Itoa(protocol.CurrentLevel))

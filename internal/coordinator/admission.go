@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io"
+	"net/http"
 	"slices"
 	"strconv"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
+	"sparsemerge/internal/platform/httpserver"
 	"sparsemerge/internal/replica"
 )
 
@@ -38,7 +40,7 @@ func (c *coordinator) handleUpdate(call *apiCall) (_ any, err error) {
 	if upload.run, err = call.parseRun(); err != nil {
 		return nil, err
 	}
-	if upload.slot, err = c.uploads.acquireSlot(ctx, call.member, func() { call.response.setReadDeadline(time.Now()) }); err != nil {
+	if upload.slot, err = c.uploads.acquireSlot(ctx, call.member, func() { _ = http.NewResponseController(call.response).SetReadDeadline(time.Now()) }); err != nil {
 		return nil, err
 	}
 	defer upload.slot.releaseSlot()
@@ -228,7 +230,7 @@ func (a *admission) submitUntilDecided(ctx context.Context, save *round.Save) (p
 				return "", err
 			}
 		}
-		if !a.isDeferred || !requestsHeartbeat(a.call.request) || !a.isConnected.Load() {
+		if !a.isDeferred || !httpserver.RequestsHeartbeat(a.call.request) || !a.isConnected.Load() {
 			return result.Outcome, err
 		}
 		if err := a.slot.holdContent(ctx, a.Node.DataDirectory, &a.content, progress); err != nil {

@@ -18,7 +18,7 @@ const (
 
 // apiCall is one request and its response.
 type apiCall struct {
-	response *response
+	response http.ResponseWriter
 	request  *http.Request
 	peer     identity.Peer
 	// member is the id of the authenticated member, or 0.

@@ -119,8 +119,7 @@ func (c *coordinator) restrictToRole(role identity.Role, inner http.Handler) htt
 
 func (c *coordinator) newRouteHandler(rule access, serve handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		call := &apiCall{response: newResponse(writer, request), request: request, peer: c.Credentials.IdentifyPeer(request.TLS)}
-		defer call.response.stopHeartbeat()
+		call := &apiCall{response: writer, request: request, peer: c.Credentials.IdentifyPeer(request.TLS)}
 		start := time.Now()
 		output, err := c.authorizeAndServe(call, rule, serve)
 		c.observeRequest(request, start, err)

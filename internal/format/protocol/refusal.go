@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 )
 
 // Code is the machine-readable reason of a refusal.
@@ -49,11 +50,18 @@ func ListCodes() []Code {
 type Refusal struct { //nolint:errname // It is a wire message first, and an error second.
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
+	// RetrySeconds, unless 0, is the least time before the client repeats the request at the same server, which is busy.
+	RetrySeconds float64 `json:"retry_seconds,omitempty"`
 }
 
 // NewRefusal returns a refusal with a formatted message.
 func NewRefusal(code Code, format string, arguments ...any) *Refusal {
 	return &Refusal{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// NewBusyRefusal returns a refusal that asks for a retry at the same server after retryDelay, which must be positive.
+func NewBusyRefusal(retryDelay time.Duration, format string, arguments ...any) *Refusal {
+	return &Refusal{Code: CodeUnavailable, Message: fmt.Sprintf(format, arguments...), RetrySeconds: retryDelay.Seconds()}
 }
 
 // GetCode returns the code of the refusal in err's chain, or "" if there is none.

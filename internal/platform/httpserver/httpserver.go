@@ -19,7 +19,7 @@ import (
 const (
 	// headerTimeout also bounds the TLS handshake.
 	headerTimeout = 20 * time.Second
-	// readTimeout bounds a request body unless its handler sets another deadline. It does not bound the handler.
+	// readTimeout bounds a request body that the handler does not read.
 	readTimeout = time.Minute
 	// idleTimeout exceeds the clients' idle timeout, so that the client closes an idle connection first.
 	idleTimeout       = 2 * time.Minute
@@ -27,9 +27,10 @@ const (
 )
 
 // ServeNode serves handler on address until ctx ends, and then closes every connection; clients retry elsewhere.
-// Handlers bound their own responses, because no single write timeout suits downloads, streams and long polls.
+// Every request has the idle timeouts and heartbeats of an exchange, and every upload can resume.
 func ServeNode(ctx context.Context, address string, credentials *identity.Credentials, handler http.Handler, logger *slog.Logger) error {
-	server := newServer(ctx, credentials.GetServerTLS(), credentials.PublishRevocations(handler), logger)
+	supervised := &supervisor{lifetime: ctx, handler: handler, identifyPeer: func(request *http.Request) identity.Peer { return credentials.IdentifyPeer(request.TLS) }}
+	server := newServer(ctx, credentials.GetServerTLS(), credentials.PublishRevocations(supervised), logger)
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
 		if state == http.StateActive {
 			secured := connection.(*tls.Conn)

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/replica/blob"
 	"sparsemerge/internal/replica/consensus"
 )
@@ -144,7 +145,7 @@ func (t *Transport) downloadBlob(session context.Context, source *peer, name dig
 	if t.config.Store.HasBlob(name) {
 		return nil
 	}
-	ctx, watchdog, stop := startWatchdog(session, transferStallTimeout)
+	ctx, watchdog, stop := wait.WithProgressTimeout(session, transferStallTimeout)
 	defer stop()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		Got1xxResponse: func(int, textproto.MIMEHeader) error { source.inflow.recordProgress(); return nil },
@@ -163,7 +164,7 @@ func (t *Transport) downloadBlob(session context.Context, source *peer, name dig
 		return errInFlight
 	}
 	defer release()
-	return t.storeBlob(name, watchdog.observeReader(inflowReader{response.Body, &source.inflow}))
+	return t.storeBlob(name, watchdog.ObserveReader(inflowReader{response.Body, &source.inflow}))
 }
 
 // serveBlob replies 202 instead of sending a blob that is in the requester's push queue.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/wait"
 )
 
 const (
@@ -149,9 +150,9 @@ func (t *Transport) pushBatch(target *peer, batch []pushedBlob) error {
 		}
 		body = append(body, header, pushed.content)
 	}
-	ctx, watchdog, stop := startWatchdog(target.getSession(), transferStallTimeout)
+	ctx, watchdog, stop := wait.WithProgressTimeout(target.getSession(), transferStallTimeout)
 	defer stop()
-	response, err := t.callPeer(ctx, target, http.MethodPost, blobsPath, url.Values{}, watchdog.observeReader(&body))
+	response, err := t.callPeer(ctx, target, http.MethodPost, blobsPath, url.Values{}, watchdog.ObserveReader(&body))
 	if err != nil {
 		return err
 	}

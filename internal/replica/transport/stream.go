@@ -132,7 +132,7 @@ func (t *Transport) runStreamReaders(source *peer) {
 
 // readStream returns only with an error.
 func (t *Transport) readStream(ctx context.Context, source *peer, lane consensus.Lane, wasConnected *atomic.Bool) error {
-	ctx, watchdog, stop := startWatchdog(ctx, streamTimeout)
+	ctx, watchdog, stop := wait.WithProgressTimeout(ctx, streamTimeout)
 	defer stop()
 	t.mutex.Lock()
 	query := url.Values{"lane": {strconv.Itoa(int(lane))}, "address": {t.addresses[t.config.ID]}}
@@ -143,7 +143,7 @@ func (t *Transport) readStream(ctx context.Context, source *peer, lane consensus
 	}
 	defer response.Body.Close()
 	wasConnected.Store(true)
-	decoder := gob.NewDecoder(watchdog.observeReader(response.Body))
+	decoder := gob.NewDecoder(watchdog.ObserveReader(response.Body))
 	for {
 		var message consensus.Message
 		if err := decoder.Decode(&message); err != nil {

@@ -17,27 +17,7 @@ const transferStallTimeout = 30 * time.Second
 
 const heartbeatInterval = time.Second
 
-var errStalled = errors.New("the connection made no progress")
-
-// watchdog cancels a client request that makes no progress for timeout.
-type watchdog struct {
-	timer   *time.Timer
-	timeout time.Duration
-}
-
-func startWatchdog(parent context.Context, timeout time.Duration) (ctx context.Context, started watchdog, stop func()) {
-	ctx, cancel := context.WithCancelCause(parent)
-	timer := time.AfterFunc(timeout, func() { cancel(errStalled) })
-	return ctx, watchdog{timer: timer, timeout: timeout}, func() {
-		timer.Stop()
-		cancel(nil)
-	}
-}
-
-// observeReader counts every read from reader as progress.
-func (w watchdog) observeReader(reader io.Reader) io.Reader {
-	return progressReader{reader: reader, extendDeadline: func() error { w.timer.Reset(w.timeout); return nil }}
-}
+var errStalled = wait.ErrNoProgress
 
 type progressReader struct {
 	reader         io.Reader

@@ -1,0 +1,16 @@
+package protocol
+
+import "time"
+
+// Headers of a resumable upload, which must also request heartbeats.
+const (
+	// HeaderUpload is a random identifier that all attempts of the upload share.
+	HeaderUpload = "Sparsemerge-Upload"
+	// HeaderUploadOffset is, in a heartbeat, the number of bytes received. In a request it is the offset at which the body starts.
+	HeaderUploadOffset = "Sparsemerge-Upload-Offset"
+)
+
+// GetResumeTimeout returns how long an interrupted upload stays resumable. It grows with uploadDuration, which a restart would lose.
+func GetResumeTimeout(uploadDuration time.Duration) time.Duration {
+	return min(max(2*uploadDuration, 5*time.Second), 5*time.Minute)
+}
