@@ -27,11 +27,6 @@ const (
 	collectionGracePeriod = 10 * time.Second
 	// recoveryGracePeriod is longer, because the blobs of a lost log and those pushed meanwhile save transfers.
 	recoveryGracePeriod = 10 * time.Minute
-
-	// scrubIdleFactor limits the scrubber to 5% of the disk's time.
-	scrubIdleFactor = 19
-	// firstScrubDivisor shortens the wait for the first pass, because a replica may restart within every interval.
-	firstScrubDivisor = 60
 )
 
 // RunLoop runs the replica until ctx ends or an error stops it. It may be called once.
@@ -42,7 +37,7 @@ func (n *Node) RunLoop(ctx context.Context) error {
 	group.Go(func() error { n.runWrites(ctx, writes); return nil })
 	group.Go(func() error { n.runCollector(ctx); return nil })
 	group.Go(func() error { n.runDiskProbe(ctx); return nil })
-	group.Go(func() error { n.runScrubber(ctx); return nil })
+	group.Go(func() error { n.store.RunScrubber(ctx, n.config.ScrubInterval, n.reportCorruptBlob); return nil })
 	group.Go(func() error { return n.runEventLoop(ctx, writes, tasks) })
 	<-ctx.Done()
 	close(n.stopped)
@@ -168,22 +163,9 @@ func (n *Node) runCollector(ctx context.Context) {
 	}
 }
 
-// runScrubber verifies every blob periodically, so that damage is repaired while the peers still have their copies.
-func (n *Node) runScrubber(ctx context.Context) {
-	for delay := n.config.ScrubInterval / firstScrubDivisor; wait.SleepForDuration(ctx, delay); delay = n.config.ScrubInterval {
-		for _, name := range n.store.ListBlobs() {
-			start := time.Now()
-			if file, err := n.store.OpenFile(name); err == nil {
-				_ = file.Close() // read-only
-			} else if errors.Is(err, blob.ErrCorrupt) {
-				n.config.Logger.Warn("repairing a corrupt blob", "error", err)
-				n.notifyCore(func() { n.core.ReportMissingBlob(name) })
-			}
-			if !wait.SleepForDuration(ctx, scrubIdleFactor*time.Since(start)) {
-				return
-			}
-		}
-	}
+func (n *Node) reportCorruptBlob(name digest.Digest, err error) {
+	n.config.Logger.Warn("repairing a corrupt blob", "error", err)
+	n.notifyCore(func() { n.core.ReportMissingBlob(name) })
 }
 
 // eventReceiver passes the transport's notifications to the event loop.

@@ -73,7 +73,9 @@ type Config struct {
 	// HealthPath is requested from each peer for those confirmations.
 	HealthPath   string
 	StateMachine StateMachine
-	Logger       *slog.Logger
+	// CanRetire, if set, delays the end of a replacement until it returns true for the old voter. It must not block.
+	CanRetire func(id uint64) bool
+	Logger    *slog.Logger
 
 	// SnapshotEntryCount is the number of entries between snapshots; 0 selects 2048.
 	// A snapshot is also taken once the entries refer to 256 MiB of blobs.
@@ -157,6 +159,7 @@ func (n *Node) loadDisk() (err error) {
 		ID: config.ID, Peers: config.Peers, Join: config.Join,
 		Disk: state.Disk, Marker: state.Marker, IsTruncated: state.IsTruncated, Blobs: n.store,
 		IsFailingSource:    func(peer uint64) bool { return n.transport.IsFailingSource(peer) },
+		CanRetire:          func(id uint64) bool { return config.CanRetire == nil || config.CanRetire(id) },
 		SnapshotEntryCount: config.SnapshotEntryCount, SnapshotBlobBytes: defaultSnapshotBlobBytes,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger,
 	})

@@ -153,8 +153,7 @@ func readWithRepair[T any](ctx context.Context, n *Node, name digest.Digest, rea
 	defer n.store.PinBlobs(name)()
 	value, err := read(name)
 	if errors.Is(err, blob.ErrCorrupt) {
-		n.config.Logger.Warn("repairing a corrupt blob", "error", err)
-		n.notifyCore(func() { n.core.ReportMissingBlob(name) })
+		n.reportCorruptBlob(name, err)
 	} else if !errors.Is(err, blob.ErrNotFound) {
 		return value, err
 	}

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,11 +10,18 @@ import (
 	"time"
 
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/wait"
 )
 
-// verificationLifetime is how long OpenFile trusts a verification of an unmodified file, so that
-// hundreds of downloads of one version hash it once.
-const verificationLifetime = 30 * time.Second
+const (
+	// verificationLifetime is how long OpenFile trusts a verification of an unmodified file, so that
+	// hundreds of downloads of one version hash it once.
+	verificationLifetime = 30 * time.Second
+	// scrubIdleFactor limits the scrubber to 5% of the disk's time.
+	scrubIdleFactor = 19
+	// firstScrubDivisor shortens the wait for the first pass, because a process may restart within every interval.
+	firstScrubDivisor = 60
+)
 
 var (
 	// ErrNotFound reports a blob that is not present.
@@ -40,6 +48,35 @@ func (s *Store) ReadBlob(name digest.Digest) ([]byte, error) {
 		return nil, s.classifyReadError(name, found, err)
 	}
 	return content, nil
+}
+
+// ReadPrefix returns the first size bytes of a blob without verifying them, or fewer if the read fails.
+func (s *Store) ReadPrefix(name digest.Digest, size int) []byte {
+	file, err := os.Open(s.getPath(name))
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	prefix := make([]byte, size)
+	count, _ := io.ReadFull(file, prefix)
+	return prefix[:count]
+}
+
+// RunScrubber verifies every blob once per interval until ctx ends, so that damage is repaired while other copies exist.
+func (s *Store) RunScrubber(ctx context.Context, interval time.Duration, reportCorruption func(digest.Digest, error)) {
+	for delay := interval / firstScrubDivisor; wait.SleepForDuration(ctx, delay); delay = interval {
+		for _, name := range s.ListBlobs() {
+			start := time.Now()
+			if file, err := s.OpenFile(name); err == nil {
+				_ = file.Close() // read-only
+			} else if errors.Is(err, ErrCorrupt) {
+				reportCorruption(name, err)
+			}
+			if !wait.SleepForDuration(ctx, scrubIdleFactor*time.Since(start)) {
+				return
+			}
+		}
+	}
 }
 
 // OpenFile returns the verified file of a blob at offset 0. The file stays readable after CollectGarbage.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"sync"
 	"time"
@@ -19,7 +20,7 @@ var ErrWriteFailed = errors.New("blob write failed")
 
 var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
 
-// Staged is content that is written but not yet durable. The caller must call CommitBlob.
+// Staged is content that is written but not yet durable. The caller must call CommitBlob or DiscardBlob.
 type Staged struct {
 	name  digest.Digest
 	size  int64
@@ -65,6 +66,24 @@ func (s *Store) StageBlob(name digest.Digest, source io.Reader) (*Staged, error)
 		return nil, fmt.Errorf("%d bytes for blob %s have the digest %s", staged.size, name, staged.name)
 	}
 	return staged, err
+}
+
+// StageStream is StageBlob for content whose digest is not known yet.
+func (s *Store) StageStream(source io.Reader) (*Staged, error) {
+	return s.stageStream(rand.IntN(subdirectoryCount), func(writer io.Writer) error {
+		_, err := io.Copy(writer, source)
+		return err
+	})
+}
+
+// GetDigest returns the digest of the staged content.
+func (b *Staged) GetDigest() digest.Digest {
+	return b.name
+}
+
+// DiscardBlob deletes the content unless CommitBlob has succeeded.
+func (b *Staged) DiscardBlob() {
+	b.file.DiscardFile()
 }
 
 func (s *Store) stageStream(subdirectoryIndex int, write func(io.Writer) error) (*Staged, error) {

@@ -56,6 +56,8 @@ type Config struct {
 	Blobs       BlobStore
 	// IsFailingSource reports whether blob transfers from peer have recently failed while its messages arrived.
 	IsFailingSource func(peer uint64) bool
+	// CanRetire reports whether the cluster no longer needs the data that a replaced voter keeps outside the log.
+	CanRetire func(id uint64) bool
 	// A snapshot is taken once the entries since the last one reach either limit.
 	SnapshotEntryCount uint64
 	SnapshotBlobBytes  int64

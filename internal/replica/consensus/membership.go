@@ -158,7 +158,7 @@ func (c *Core) promoteLearner() {
 		return
 	}
 	progress := c.node.Status().Progress[replacement.NewID]
-	if progress.RecentActive && progress.Match >= max(c.storage.snapshotIndex, c.applied.membership.Index) {
+	if progress.RecentActive && progress.Match >= max(c.storage.snapshotIndex, c.applied.membership.Index) && c.config.CanRetire(replacement.OldID) {
 		c.proposeChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{
 			{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(replacement.NewID)},
 			{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(replacement.OldID)},
