@@ -2,6 +2,7 @@ package round
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -43,46 +44,50 @@ func (u SavedUpdate) GetPayload(round, member uint32) placement.Payload {
 	return placement.Payload{Digest: u.Digest, Size: u.Size, Round: round, Member: member, Stores: u.Stores}
 }
 
-// ListPayloads returns the retained, saved and pending payloads from firstRound on, sorted by round and member.
-func (r *Run) ListPayloads(firstRound uint32) (payloads []placement.Payload) {
-	for round, updates := range r.Retained.Payloads {
-		if round < firstRound {
-			continue
+// iteratePayloads yields the retained, saved and pending payloads from firstRound on, in any order.
+func (r *Run) iteratePayloads(firstRound uint32) iter.Seq[placement.Payload] {
+	return func(yield func(placement.Payload) bool) {
+		for round, updates := range r.Retained.Payloads {
+			for index := 0; index < len(updates) && round >= firstRound; index++ {
+				update := updates[index]
+				if !yield(SavedUpdate{Digest: update.Update, Size: update.Size, Stores: update.Stores}.GetPayload(round, update.Member)) {
+					return
+				}
+			}
 		}
-		for _, update := range updates {
-			payloads = append(payloads, placement.Payload{Digest: update.Update, Size: update.Size, Round: round, Member: update.Member, Stores: update.Stores})
+		if r.Round == nil {
+			return
 		}
-	}
-	if r.Round != nil {
 		for member, saved := range r.Round.Saved {
-			payloads = append(payloads, saved.GetPayload(r.Round.Descriptor.Round, member))
+			if !yield(saved.GetPayload(r.Round.Descriptor.Round, member)) {
+				return
+			}
 		}
 		for member, pending := range r.Round.Pending {
-			payloads = append(payloads, pending.Update.GetPayload(r.Round.Descriptor.Round, member))
+			if !yield(pending.Update.GetPayload(r.Round.Descriptor.Round, member)) {
+				return
+			}
 		}
 	}
-	slices.SortFunc(payloads, func(left, right placement.Payload) int {
+}
+
+// ListPayloads returns the retained payloads from firstRound on and those of the unpublished round, sorted by round and member.
+func (r *Run) ListPayloads(firstRound uint32) []placement.Payload {
+	return slices.SortedFunc(r.iteratePayloads(firstRound), func(left, right placement.Payload) int {
 		return cmp.Or(cmp.Compare(left.Round, right.Round), cmp.Compare(left.Member, right.Member))
 	})
-	return payloads
 }
 
 // FindPayload returns the location of a retained, saved or pending update.
-func (s *State) FindPayload(name digest.Digest) (payload placement.Payload, isFound bool) {
-	for _, run := range slices.Backward(s.Runs) {
-		for round, updates := range run.Retained.Payloads {
-			if index := slices.IndexFunc(updates, func(update RetainedUpdate) bool { return update.Update == name }); index >= 0 {
-				update := updates[index]
-				return placement.Payload{Digest: name, Size: update.Size, Round: round, Member: update.Member, Stores: update.Stores}, true
-			}
-		}
-		for _, payload := range run.ListPayloads(math.MaxUint32) {
+func (s *State) FindPayload(name digest.Digest) (_ placement.Payload, isFound bool) {
+	if run := s.GetLastRun(); run != nil {
+		for payload := range run.iteratePayloads(0) {
 			if payload.Digest == name {
 				return payload, true
 			}
 		}
 	}
-	return payload, false
+	return placement.Payload{}, false
 }
 
 // GetRetention returns the rounds whose payloads the stores must keep. Only the last run has any.

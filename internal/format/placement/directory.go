@@ -69,6 +69,11 @@ func (d Directory) FindStore(name string) (store Store, isFound bool) {
 	return store, isFound
 }
 
+// Equal reports whether both are the same revision of the same cluster's directory.
+func (d Directory) Equal(other Directory) bool {
+	return d.Revision == other.Revision && slices.Equal(d.Stores, other.Stores)
+}
+
 // IsMajority reports whether replicaCount replicas are a majority.
 func (d Directory) IsMajority(replicaCount int) bool {
 	return d.ReplicaCount > 0 && replicaCount > d.ReplicaCount/2

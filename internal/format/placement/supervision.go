@@ -30,6 +30,7 @@ func (r Retention) HasRun(run protocol.RunID) bool {
 
 // Assignment is the leader's message to one store. All its fields are from one committed state.
 type Assignment struct {
+	Store     string    `json:"store"`
 	Directory Directory `json:"directory"`
 	Retention Retention `json:"retention"`
 	// Payloads are those of Run that the store must have. If IsIncremental, they add to the earlier ones of the same revision.

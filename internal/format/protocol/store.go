@@ -1,7 +1,11 @@
 package protocol
 
-// RouteDrainStore starts the removal of a store. StoreStatus.IsDrained then tells when it may be stopped.
-const RouteDrainStore Route = "POST /v1/operator/stores/{name}/drain"
+const (
+	// RouteProbeStore succeeds if the store takes uploads at RouteSubmitUpdate.
+	RouteProbeStore Route = "GET /v1/intake"
+	// RouteDrainStore starts the removal of a store. StoreStatus.IsDrained then tells when it may be stopped.
+	RouteDrainStore Route = "POST /v1/operator/stores/{name}/drain"
+)
 
 // StoreUsage describes the payloads on one store's disk.
 type StoreUsage struct {

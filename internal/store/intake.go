@@ -1,0 +1,202 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"runtime"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/placement"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/httpserver"
+)
+
+const (
+	// spoolBudget bounds the bytes of the uploads in memory, from their first byte to the end of their last copy.
+	spoolBudget = 256 << 20
+	// validationBudget bounds the bytes of the other uploads while they are validated, unless one alone exceeds it.
+	validationBudget = 128 << 20
+)
+
+// AdmitFunc asks a coordinator about an upload. Its error is that of the call; a refusal of the upload is in the Admission.
+type AdmitFunc func(context.Context, placement.Upload) (placement.Admission, error)
+
+// Intake receives the uploads of members.
+type Intake struct {
+	store                       *Store
+	spoolBytes, validationBytes *semaphore.Weighted
+	// validations leaves one core to Raft, replication and the merge. Go schedules goroutines in arrival order,
+	// so each of their steps would otherwise wait for a whole burst of validations. See journal/server-cpu.md.
+	validations  chan struct{}
+	partitioning atomic.Pointer[codec.Partitioning]
+	slots        uploadSlots
+}
+
+// NewIntake returns the intake of store.
+func NewIntake(store *Store) *Intake {
+	return &Intake{
+		store: store, spoolBytes: semaphore.NewWeighted(spoolBudget), validationBytes: semaphore.NewWeighted(validationBudget),
+		validations: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)),
+	}
+}
+
+// reception is one upload on its way to a receipt or a refusal.
+type reception struct {
+	intake  *Intake
+	request *http.Request
+	admit   AdmitFunc
+	upload  placement.Upload
+	header  protocol.UpdateHeader
+	slot    *uploadSlot
+	// endTime is when the last byte arrived.
+	endTime time.Time
+}
+
+// ReceiveUpdate serves protocol.RouteSubmitUpdate, except that the caller writes the receipt or the error.
+func (i *Intake) ReceiveUpdate(writer http.ResponseWriter, request *http.Request, admit AdmitFunc) (*protocol.Signed[protocol.Receipt], error) {
+	r := &reception{intake: i, request: request, admit: admit, upload: placement.Upload{
+		MemberKey: i.store.config.Credentials.IdentifyPeer(request.TLS).MemberKey, ProtocolLevel: request.Header.Get(protocol.HeaderProtocol),
+		HasHeartbeats: httpserver.RequestsHeartbeat(request), Size: request.ContentLength,
+	}}
+	var err error
+	interruptRead := func() { _ = http.NewResponseController(writer).SetReadDeadline(time.Now()) } // It fails only on a closed connection.
+	if r.slot, err = i.slots.acquireSlot(request.Context(), string(r.upload.MemberKey), interruptRead); err != nil {
+		return nil, err
+	}
+	defer r.slot.releaseSlot()
+	admission, err := r.runSteps(request.Context())
+	if err == nil && admission.Receipt == nil {
+		err = errors.New("the coordinator has not decided the update")
+	}
+	if err != nil {
+		return nil, err
+	}
+	writer.Header().Set(protocol.HeaderHeldSeconds, strconv.FormatFloat(time.Since(r.endTime).Seconds(), 'f', 3, 64))
+	return admission.Receipt, nil
+}
+
+func (r *reception) runSteps(ctx context.Context) (placement.Admission, error) {
+	store := r.intake.store
+	if r.upload.Size >= int64(protocol.UpdateOverhead) {
+		r.upload.Header = make([]byte, protocol.UpdateOverhead)
+		r.upload.Refusal = newIncompleteRefusal(io.ReadFull(r.request.Body, r.upload.Header))
+	}
+	admission, err := r.askCoordinator(ctx)
+	if err != nil {
+		return admission, err
+	}
+	if r.header, err = protocol.ParseUpdateHeader(r.upload.Header); err != nil {
+		return admission, err
+	}
+	directory, err := store.waitForRegistration(ctx)
+	if err != nil {
+		return admission, err
+	}
+	spool, err := newSpool(r.intake.spoolBytes, store.config.DataDirectory, r.upload.Size)
+	if err != nil {
+		return admission, err
+	}
+	copies := newReplication(store, directory, spool)
+	closeCopies := sync.OnceFunc(copies.close)
+	defer closeCopies()
+	if admission.Terms.IsOpen {
+		copies.startCopies(r.header.Member)
+	}
+	if err := r.receivePayload(spool, admission.Terms); err != nil {
+		var isRefusal bool
+		if r.upload.Refusal, isRefusal = errors.AsType[*protocol.Refusal](err); !isRefusal {
+			return admission, err
+		}
+	}
+	// An update that has become stale meanwhile costs no fsync.
+	if admission, err = r.askCoordinator(ctx); err != nil || admission.Receipt != nil {
+		return admission, err
+	}
+	if copies.results == nil {
+		copies.startCopies(r.header.Member)
+	}
+	if r.upload.Stores, r.upload.Confirmations, err = copies.waitForMajority(ctx, r.upload.Digest); err != nil {
+		return admission, err
+	}
+	closeCopies() // A pending update waits without its content.
+	return r.askCoordinator(ctx)
+}
+
+// askCoordinator returns a refusal as the error. A sender that disconnects does not keep its refusal from the audit log.
+func (r *reception) askCoordinator(ctx context.Context) (placement.Admission, error) {
+	if len(r.upload.Stores) == 0 {
+		ctx = context.WithoutCancel(ctx)
+	}
+	admission, err := r.admit(ctx, r.upload)
+	if err == nil && admission.Refusal != nil {
+		return admission, admission.Refusal
+	}
+	return admission, err
+}
+
+func newIncompleteRefusal(_ int, err error) *protocol.Refusal {
+	if err == nil {
+		return nil
+	}
+	return protocol.NewRefusal(protocol.CodeIncomplete, "the upload was interrupted, too slow or superseded by a newer one: %v", err)
+}
+
+// receivePayload fills spool, validates its content, and sets the second step's fields of r.upload.
+func (r *reception) receivePayload(spool *spool, terms placement.Terms) error {
+	body := io.MultiReader(bytes.NewReader(r.upload.Header), r.request.Body)
+	if err := spool.receiveContent(func(chunk []byte) error {
+		if refusal := newIncompleteRefusal(io.ReadFull(body, chunk)); refusal != nil {
+			return refusal
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	r.endTime = time.Now()
+	r.slot.markComplete()
+
+	partitioning, err := r.intake.getPartitioning(terms.ParameterCount)
+	if err != nil {
+		return err
+	}
+	r.intake.validations <- struct{}{}
+	defer func() { <-r.intake.validations }()
+	if weight := min(spool.size, validationBudget); spool.file != nil {
+		_ = r.intake.validationBytes.Acquire(context.Background(), weight) // It fails only if the context ends.
+		defer r.intake.validationBytes.Release(weight)
+	}
+	content, err := spool.loadContent()
+	if err != nil {
+		return err
+	}
+	payload := content[protocol.UpdateOverhead:]
+	if err := r.header.CheckPayload(payload); err != nil {
+		return err
+	}
+	r.upload.Digest = digest.ComputeSHA256(content)
+	summary, err := protocol.CheckBounds(partitioning.WithChecksumKey(terms.ChecksumKey), terms.Plan, r.header.Weight, payload)
+	r.upload.Checksum, r.upload.EntryCount = summary.Checksum, summary.EntryCount
+	return err
+}
+
+// getPartitioning caches the partitioning, which changes only between runs.
+func (i *Intake) getPartitioning(parameterCount int) (*codec.Partitioning, error) {
+	if cached := i.partitioning.Load(); cached != nil && cached.GetParameterCount() == parameterCount {
+		return cached, nil
+	}
+	partitioning, err := codec.NewPartitioning(parameterCount)
+	if err == nil {
+		i.partitioning.Store(partitioning)
+	}
+	return partitioning, err
+}

@@ -1,0 +1,209 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/placement"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/wait"
+)
+
+const (
+	registrationTimeout = 2 * time.Second
+	maintenanceInterval = 500 * time.Millisecond
+	// deletionDelay lets the lease of a backup reach the stores, and a reader finish with a round that has just expired.
+	deletionDelay = 5 * time.Second
+	scrubInterval = time.Hour
+	// repairConcurrency leaves most of the link to uploads. repairBatchSize lets newer payloads overtake a long refill.
+	repairConcurrency = 4
+	repairBatchSize   = 64
+	lostRetryInterval = 30 * time.Second
+	// diskFailureDuration is how long a file operation may take, and how long a failed one counts.
+	diskFailureDuration = 5 * time.Second
+)
+
+// assignedPayload is a payload that this store must have.
+type assignedPayload struct {
+	placement.Payload
+	run          protocol.RunID
+	attemptCount int
+	// lostTime is when every store last answered that it lacks the payload.
+	lostTime time.Time
+}
+
+// ApplyAssignment obeys an assignment for this process, ignores any other, and returns the resulting report.
+func (s *Store) ApplyAssignment(assignment placement.Assignment) placement.Report {
+	if own, _ := assignment.Directory.FindStore(assignment.Store); own.Instance == s.instance {
+		s.mutex.Lock()
+		s.addAssignedPayloads(assignment)
+		s.applyRetention(assignment.Retention)
+		s.mutex.Unlock()
+	}
+	return s.GetReport()
+}
+
+// addAssignedPayloads requires s.mutex.
+func (s *Store) addAssignedPayloads(assignment placement.Assignment) {
+	if !assignment.Directory.Equal(s.directory) {
+		if assignment.IsIncremental { // The report's revision makes the leader send all payloads.
+			return
+		}
+		clear(s.assigned)
+		s.directory = assignment.Directory
+		s.directoryChanges.NotifySubscribers()
+	}
+	for _, payload := range assignment.Payloads {
+		if s.assigned[payload.Digest] == nil {
+			s.assigned[payload.Digest] = &assignedPayload{Payload: payload, run: assignment.Run}
+		}
+	}
+}
+
+// applyRetention requires s.mutex.
+func (s *Store) applyRetention(retention placement.Retention) {
+	maps.DeleteFunc(s.assigned, func(_ digest.Digest, payload *assignedPayload) bool {
+		return retention.IsExpired(payload.run, payload.Round)
+	})
+	for name, file := range s.records {
+		isExpired := retention.IsExpired(file.run, file.round) || file.isInherited && !retention.HasRun(file.run)
+		switch {
+		case !isExpired && file.unpin == nil:
+			file.unpin = s.files.PinBlobs(name)
+		case isExpired && file.unpin != nil:
+			file.unpin()
+			file.unpin = nil
+		case isExpired && !s.files.HasBlob(name):
+			delete(s.records, name)
+		}
+	}
+}
+
+// GetReport does not wait for the disk.
+func (s *Store) GetReport() (report placement.Report) {
+	if s.config.ListLeases != nil {
+		report.Leases = s.config.ListLeases()
+	}
+	report.PayloadCount, report.ByteCount = s.files.GetUsage()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	report.Instance, report.Revision, report.DiskError = s.instance, s.directory.Revision, s.disk.getProblem(s.files.PollHealth())
+	for _, payload := range s.listAbsentPayloads() {
+		if payload.lostTime.IsZero() {
+			report.MissingCount++
+		} else {
+			report.LostCount++
+		}
+	}
+	return report
+}
+
+// listAbsentPayloads requires s.mutex. It omits a payload whose first copy is still arriving.
+func (s *Store) listAbsentPayloads() (absent []*assignedPayload) {
+	for name, payload := range s.assigned {
+		isArriving := payload.attemptCount == 0 && s.arrivingCounts[updateKey{payload.Round, payload.Member}] > 0
+		if !s.files.HasBlob(name) && !isArriving {
+			absent = append(absent, payload)
+		}
+	}
+	return absent
+}
+
+// RunTasks repairs, deletes and verifies payloads until ctx ends.
+func (s *Store) RunTasks(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() {
+		s.files.RunScrubber(ctx, scrubInterval, func(_ digest.Digest, err error) { s.config.Logger.Warn("repairing a corrupt payload", "error", err) })
+	})
+	tasks.Go(func() {
+		for wait.SleepForDuration(ctx, maintenanceInterval) {
+			if err := s.files.CollectGarbage(deletionDelay); err != nil {
+				s.config.Logger.Error("deleting a payload failed", "error", err)
+			}
+			err := s.files.ProbeWrite()
+			s.mutex.Lock()
+			s.disk.probeError = err
+			s.mutex.Unlock()
+		}
+	})
+	for ctx.Err() == nil {
+		if !s.repairPayloads(ctx) {
+			wait.SleepForDuration(ctx, maintenanceInterval)
+		}
+	}
+}
+
+// repairPayloads fetches a batch of absent payloads: those with the fewest attempts, the newest round first.
+func (s *Store) repairPayloads(ctx context.Context) (hasProgress bool) {
+	s.mutex.Lock()
+	directory := s.directory
+	absent := slices.DeleteFunc(s.listAbsentPayloads(), func(payload *assignedPayload) bool { return time.Since(payload.lostTime) < lostRetryInterval })
+	slices.SortFunc(absent, func(left, right *assignedPayload) int {
+		return cmp.Or(cmp.Compare(left.attemptCount, right.attemptCount), cmp.Compare(right.Round, left.Round))
+	})
+	absent = absent[:min(len(absent), repairBatchSize)]
+	s.mutex.Unlock()
+
+	var group errgroup.Group
+	group.SetLimit(repairConcurrency)
+	for _, payload := range absent {
+		group.Go(func() error {
+			s.mutex.Lock()
+			payload.attemptCount++
+			s.mutex.Unlock()
+			err := s.readFromSources(ctx, directory, payload.Payload, func(content io.Reader, size int64) error {
+				return s.writePayload(io.MultiReader(content, bytes.NewReader(payload.Digest[:])), size)
+			})
+			isLost := errors.Is(err, ErrLost) && s.files.RestoreFromFile(payload.Digest) != nil
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if isLost && payload.lostTime.IsZero() {
+				s.config.Logger.Error("a payload is lost on every store", "round", payload.Round, "member", payload.Member, "digest", payload.Digest)
+			}
+			if payload.lostTime, hasProgress = (time.Time{}), hasProgress || err == nil; isLost {
+				payload.lostTime = time.Now()
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // The next pass repeats what has failed.
+	return hasProgress
+}
+
+// diskMonitor derives the disk's state from the results of blob.Store.PollHealth.
+type diskMonitor struct {
+	probeError, failure        error
+	operation                  uint64
+	operationTime, failureTime time.Time
+}
+
+// getProblem returns why the disk takes no payloads, or "".
+func (m *diskMonitor) getProblem(oldestOperation uint64, failure error) string {
+	if failure != nil {
+		m.failure, m.failureTime = failure, time.Now()
+	}
+	if oldestOperation == 0 || oldestOperation != m.operation {
+		m.operation, m.operationTime = oldestOperation, time.Now()
+	}
+	switch {
+	case m.probeError != nil:
+		return m.probeError.Error()
+	case time.Since(m.failureTime) < diskFailureDuration:
+		return m.failure.Error()
+	case time.Since(m.operationTime) >= diskFailureDuration:
+		return fmt.Sprintf("a file operation has taken more than %s", diskFailureDuration)
+	}
+	return ""
+}

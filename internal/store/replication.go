@@ -1,0 +1,163 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/placement"
+)
+
+const (
+	// copyProgressTimeout ends a copy over a failed link. A copy to a failed store ends earlier, once the directory says so.
+	copyProgressTimeout = 10 * time.Second
+	copyCheckInterval   = 250 * time.Millisecond
+	// laggingCopyTimeout bounds the copies that the receipt does not need. A store fetches later what it then lacks.
+	laggingCopyTimeout = 10 * time.Second
+)
+
+// replication copies one upload to a store of each replica.
+type replication struct {
+	store     *Store
+	spool     *spool
+	directory placement.Directory
+	// results receives one value for each replica of candidates.
+	candidates placement.Targets
+	results    chan copyResult
+	// ctx ends all copies, and endRetries their attempts at further stores.
+	ctx, retryContext  context.Context
+	cancel, endRetries context.CancelFunc
+	copies             sync.WaitGroup
+	// finishSpool passes the update's digest, or a zero one, to the copies. Only its first call has an effect.
+	finishSpool func(digest.Digest)
+}
+
+type copyResult struct {
+	placement.Confirmation
+	replica uint64
+	err     error
+}
+
+// newReplication takes ownership of spool. The caller must call close.
+func newReplication(store *Store, directory placement.Directory, spool *spool) *replication {
+	r := &replication{store: store, spool: spool, directory: directory}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.retryContext, r.endRetries = context.WithCancel(r.ctx)
+	var once sync.Once
+	r.finishSpool = func(name digest.Digest) {
+		once.Do(func() {
+			spool.name = name
+			close(spool.finished)
+		})
+	}
+	return r
+}
+
+func (r *replication) startCopies(member uint32) {
+	r.candidates = r.directory.ListCandidates(r.store.config.Credentials.Name, member)
+	r.results = make(chan copyResult, len(r.candidates))
+	for replica, stores := range r.candidates {
+		r.copies.Go(func() {
+			confirmation, err := r.copyToReplica(stores)
+			r.results <- copyResult{confirmation, replica, err}
+		})
+	}
+}
+
+// copyToReplica streams to the first store while the upload arrives. If that fails, it tries each store with the complete upload.
+func (r *replication) copyToReplica(stores []placement.Store) (placement.Confirmation, error) {
+	confirmation, err := r.copyToStore(stores[0])
+	<-r.spool.finished
+	for _, target := range slices.Concat(stores[1:], stores[:1]) {
+		if err == nil || r.spool.name.IsZero() || r.retryContext.Err() != nil {
+			break
+		}
+		confirmation, err = r.copyToStore(target)
+	}
+	return confirmation, err
+}
+
+func (r *replication) copyToStore(target placement.Store) (placement.Confirmation, error) {
+	ctx, cancel := context.WithCancelCause(r.ctx)
+	defer cancel(nil)
+	reader := &spoolReader{ctx: ctx, spool: r.spool}
+	if target.Name == r.store.config.Credentials.Name {
+		return placement.Confirmation{Store: target.Name, Instance: r.store.instance}, r.store.writePayload(reader, r.spool.size)
+	}
+	go func() { cancel(r.waitForFailure(ctx, target, reader)) }()
+	response, peer, err := r.store.callStore(ctx, target.Address, routeAddPayload.GetMethod(), routeAddPayload.FormatPath(),
+		reader, r.spool.size+int64(len(digest.Digest{})))
+	if err != nil {
+		return placement.Confirmation{}, err
+	}
+	defer response.Body.Close()
+	instance, err := io.ReadAll(io.LimitReader(response.Body, maximumReplySize))
+	return placement.Confirmation{Store: peer.Name, Instance: string(instance)}, err
+}
+
+// waitForFailure returns why a copy should end. It counts intervals, so that a pause of this process does not count.
+func (r *replication) waitForFailure(ctx context.Context, target placement.Store, reader *spoolReader) error {
+	select {
+	case <-r.spool.finished:
+	case <-ctx.Done():
+	}
+	ticker := time.NewTicker(copyCheckInterval)
+	defer ticker.Stop()
+	for offset, idleDuration := int64(0), time.Duration(0); idleDuration < copyProgressTimeout; idleDuration += copyCheckInterval {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil
+		}
+		if current, _ := r.store.GetDirectory().FindStore(target.Name); current.IsUnavailable && !target.IsUnavailable {
+			return fmt.Errorf("%s has become unavailable", target.Name)
+		}
+		if current := reader.offset.Load(); current != offset {
+			offset, idleDuration = current, 0
+		}
+	}
+	return fmt.Errorf("the copy to %s made no progress for %s", target.Name, copyProgressTimeout)
+}
+
+// waitForMajority makes the stores fsync the update. It returns the Stores and Confirmations of a placement.Upload.
+func (r *replication) waitForMajority(ctx context.Context, name digest.Digest) (stores []string, confirmations []placement.Confirmation, err error) {
+	r.finishSpool(name)
+	defer r.endRetries()
+	for !r.directory.IsMajority(len(confirmations)) {
+		if !r.directory.IsMajority(len(confirmations) + len(r.candidates)) {
+			return nil, nil, errors.Join(fmt.Errorf("fewer than a majority of the %d replicas can store the update", r.directory.ReplicaCount), err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, nil, ctx.Err()
+		case result := <-r.results:
+			if delete(r.candidates, result.replica); result.err != nil {
+				err = errors.Join(err, result.err)
+			} else {
+				stores, confirmations = append(stores, result.Store), append(confirmations, result.Confirmation)
+			}
+		}
+	}
+	for _, lagging := range r.candidates {
+		stores = append(stores, lagging[0].Name)
+	}
+	return stores, confirmations, nil
+}
+
+// close frees the spool once the remaining copies have ended, without waiting for that.
+func (r *replication) close() {
+	r.finishSpool(digest.Digest{})
+	r.endRetries()
+	timer := time.AfterFunc(laggingCopyTimeout, r.cancel)
+	go func() {
+		r.copies.Wait()
+		timer.Stop()
+		r.cancel()
+		r.spool.close()
+	}()
+}

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"context"
+	"sync"
+)
+
+// uploadSlots admits one upload at a time for each member key. The zero value is ready for use.
+type uploadSlots struct {
+	mutex sync.Mutex
+	byKey map[string]*uploadSlot
+}
+
+type uploadSlot struct {
+	slots *uploadSlots
+	key   string
+	// interruptRead is nil once the request body has arrived. It is guarded by slots.mutex.
+	interruptRead func()
+	released      chan struct{}
+}
+
+// acquireSlot waits for the key's slot. It interrupts an earlier upload that is still arriving, because a member
+// retries when its connection has failed, which the server may not notice for a long time.
+func (u *uploadSlots) acquireSlot(ctx context.Context, key string, interruptRead func()) (*uploadSlot, error) {
+	slot := &uploadSlot{slots: u, key: key, interruptRead: interruptRead, released: make(chan struct{})}
+	for earlier := u.registerSlot(slot); earlier != nil; earlier = u.registerSlot(slot) {
+		select {
+		case <-earlier.released:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return slot, nil
+}
+
+// registerSlot returns nil on success. Otherwise it interrupts and returns the earlier slot.
+func (u *uploadSlots) registerSlot(slot *uploadSlot) *uploadSlot {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.byKey == nil {
+		u.byKey = map[string]*uploadSlot{}
+	}
+	earlier := u.byKey[slot.key]
+	if earlier == nil {
+		u.byKey[slot.key] = slot
+	} else if earlier.interruptRead != nil {
+		earlier.interruptRead()
+	}
+	return earlier
+}
+
+// markComplete protects an upload that has arrived from interruption.
+func (s *uploadSlot) markComplete() {
+	s.slots.mutex.Lock()
+	defer s.slots.mutex.Unlock()
+	s.interruptRead = nil
+}
+
+func (s *uploadSlot) releaseSlot() {
+	s.slots.mutex.Lock()
+	defer s.slots.mutex.Unlock()
+	delete(s.slots.byKey, s.key)
+	close(s.released)
+}

@@ -1,0 +1,181 @@
+// Package store keeps the payloads of updates. It runs in every coordinator, and in each aggregator that belongs to a replica.
+//
+// A store receives an upload from a member, validates it, and streams it to one store of each replica. A coordinator
+// proposes the update once a majority of the replicas has confirmed its fsync. The leader's assignments tell each store
+// what to fetch and what to delete. Package placement has the rules; see docs/replication.md.
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/placement"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/durable"
+	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/wait"
+	"sparsemerge/internal/replica/blob"
+)
+
+// Config configures a Store.
+type Config struct {
+	// DataDirectory must exist, and no other process may use it.
+	DataDirectory string
+	Credentials   *identity.Credentials
+	// Client reaches coordinators and aggregators. It must have no overall timeout.
+	Client *http.Client
+	Logger *slog.Logger
+	// OpenBlob and ListLeases are set only in a coordinator. OpenBlob opens a payload that names no store.
+	OpenBlob   func(digest.Digest) (*os.File, error)
+	ListLeases func() []placement.RoundRange
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	config   Config
+	instance string
+	files    *blob.Store
+	// directoryChanges notifies when directory is replaced.
+	directoryChanges wait.Broadcaster
+
+	mutex sync.Mutex
+	// directory is the one for which assigned is complete. It is empty until the leader has registered instance.
+	directory placement.Directory
+	assigned  map[digest.Digest]*assignedPayload
+	records   map[digest.Digest]*record
+	// arrivingCounts has the number of transfers in progress for each update.
+	arrivingCounts map[updateKey]int
+	disk           diskMonitor
+}
+
+// record describes one file.
+type record struct {
+	run   protocol.RunID
+	round uint32
+	// isInherited is true for a file of an earlier process, which predates every assignment to this one.
+	isInherited bool
+	// unpin is nil while the round is expired.
+	unpin func()
+}
+
+type updateKey struct{ round, member uint32 }
+
+// OpenStore loads the payloads of this cluster. The caller serves NewHandler and calls RunTasks.
+func OpenStore(config Config) (*Store, error) {
+	// A directory for each cluster keeps a store with a wrong DataDirectory from deleting another cluster's payloads.
+	files, err := blob.OpenStore(filepath.Join(config.DataDirectory, "payloads", config.Credentials.AuthorityDigest.String()[:16]))
+	if err != nil {
+		return nil, err
+	}
+	_ = durable.RemoveTemporaries(config.DataDirectory) // A file that cannot be deleted costs only its space.
+	s := &Store{
+		config: config, instance: rand.Text(), files: files,
+		assigned: map[digest.Digest]*assignedPayload{}, records: map[digest.Digest]*record{}, arrivingCounts: map[updateKey]int{},
+	}
+	for _, name := range files.ListBlobs() {
+		// A file with a damaged header gets the zero run. It is deleted, and fetched again if it is needed.
+		header, _ := protocol.ParseUpdateHeader(files.ReadPrefix(name, protocol.UpdateOverhead))
+		s.records[name] = &record{run: header.Run, round: header.Round, isInherited: true, unpin: files.PinBlobs(name)}
+	}
+	return s, nil
+}
+
+// OpenPayload returns the verified local file of an update. The error wraps blob.ErrNotFound or blob.ErrCorrupt if this
+// process has no intact copy.
+func (s *Store) OpenPayload(name digest.Digest) (*os.File, error) {
+	file, err := s.files.OpenFile(name)
+	if errors.Is(err, blob.ErrNotFound) && s.config.OpenBlob != nil {
+		return s.config.OpenBlob(name)
+	}
+	return file, err
+}
+
+// errDiscarded reports a copy that its sender has withdrawn.
+var errDiscarded = errors.New("the sender has discarded the update")
+
+// writePayload durably stores an update of the given size. In source, its digest follows it; a zero digest discards it.
+func (s *Store) writePayload(source io.Reader, size int64) error {
+	prefix := make([]byte, protocol.UpdateOverhead)
+	if _, err := io.ReadFull(source, prefix); err != nil {
+		return fmt.Errorf("read the update's header: %w", err)
+	}
+	header, err := protocol.ParseUpdateHeader(prefix)
+	if err != nil {
+		return err
+	}
+	key := updateKey{header.Round, header.Member}
+	s.addArrivingCount(key, 1)
+	defer s.addArrivingCount(key, -1)
+
+	staged, err := s.files.StageStream(io.LimitReader(io.MultiReader(bytes.NewReader(prefix), source), size))
+	if err != nil {
+		return err
+	}
+	defer staged.DiscardBlob()
+	var name digest.Digest
+	if _, err := io.ReadFull(source, name[:]); err != nil {
+		return fmt.Errorf("read the update's digest: %w", err)
+	}
+	if name.IsZero() {
+		return errDiscarded
+	}
+	if name != staged.GetDigest() {
+		return fmt.Errorf("the content of update %s has the digest %s", name, staged.GetDigest())
+	}
+	s.addRecord(name, header)
+	return staged.CommitBlob()
+}
+
+func (s *Store) addArrivingCount(key updateKey, count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.arrivingCounts[key] += count; s.arrivingCounts[key] == 0 {
+		delete(s.arrivingCounts, key)
+	}
+}
+
+// addRecord pins the file until an assignment shows that its round has expired. So no timeout limits the time between a
+// confirmation and the commit of its update.
+func (s *Store) addRecord(name digest.Digest, header protocol.UpdateHeader) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := s.records[name]
+	s.records[name] = &record{run: header.Run, round: header.Round, unpin: s.files.PinBlobs(name)}
+	if previous != nil && previous.unpin != nil {
+		previous.unpin()
+	}
+}
+
+// GetDirectory returns the directory of the latest assignment.
+func (s *Store) GetDirectory() placement.Directory {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.directory
+}
+
+// waitForRegistration returns once the replicated directory lists this process, so that its confirmations count.
+func (s *Store) waitForRegistration(ctx context.Context) (placement.Directory, error) {
+	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
+	defer cancel()
+	for {
+		changed := s.directoryChanges.GetChannel()
+		if directory := s.GetDirectory(); directory.Revision > 0 {
+			return directory, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return placement.Directory{}, fmt.Errorf("no leader has registered the store %s yet", s.config.Credentials.Name)
+		}
+	}
+}
