@@ -41,11 +41,18 @@ func ReadDelta(p *Partitioning, delta io.Reader, visit func(start int, sums []in
 	if _, err := removeHeader(header, "delta", formatVersion, p); err != nil {
 		return err
 	}
+	return decodeBlocks(p, delta, func(start, length int, block []byte) error {
+		return decode(block, length, func(offset int, sums []int32) { visit(start+offset, sums) })
+	})
+}
+
+// decodeBlocks calls decode for each block that follows the header, on all cores.
+func decodeBlocks(p *Partitioning, delta io.Reader, decode func(start, length int, block []byte) error) error {
 	group, ctx := errgroup.WithContext(context.Background())
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	readError := readBlocks(p, delta, func(start, length int, block []byte) bool {
 		group.Go(func() error {
-			if err := decode(block, length, func(offset int, sums []int32) { visit(start+offset, sums) }); err != nil {
+			if err := decode(start, length, block); err != nil {
 				return fmt.Errorf("delta block at index %d: %w", start, err)
 			}
 			return nil

@@ -20,18 +20,23 @@ func EncodeDelta(p *Partitioning, sums []int32) ([]byte, error) {
 	parts[0] = appendHeader(nil, deltaFormatVersion, p)
 	err := parallel.RunTasks(len(parts)-1, func(occupied *[]int32, index int) error {
 		blockSums := sums[index*MaximumBlockLength : min((index+1)*MaximumBlockLength, len(sums))]
-		*occupied = slices.Grow((*occupied)[:0], len(blockSums))
-		bitmap := bitWriter{output: make([]byte, blockHeaderSize)}
-		for stripe := range slices.Chunk(blockSums, StripeLength) {
-			isOccupied := len(stripe) < StripeLength || *(*[StripeLength]int32)(stripe) != zeroStripe
-			if bitmap.writeFlag(isOccupied); isOccupied {
-				*occupied = append(*occupied, stripe...)
-			}
-		}
-		parts[1+index] = fillBlockHeader(AppendBlock(bitmap.finishBytes(), *occupied), len(blockSums))
+		parts[1+index] = fillBlockHeader(appendSparseBlock(make([]byte, blockHeaderSize), blockSums, occupied), len(blockSums))
 		return nil
 	})
 	return bytes.Join(parts, nil), err
+}
+
+// appendSparseBlock appends a bitmap of the stripes that are not all zeros, and their encoding. occupied is a buffer.
+func appendSparseBlock(output []byte, sums []int32, occupied *[]int32) []byte {
+	*occupied = slices.Grow((*occupied)[:0], len(sums))
+	bitmap := bitWriter{output: output}
+	for stripe := range slices.Chunk(sums, StripeLength) {
+		isOccupied := len(stripe) < StripeLength || *(*[StripeLength]int32)(stripe) != zeroStripe
+		if bitmap.writeFlag(isOccupied); isOccupied {
+			*occupied = append(*occupied, stripe...)
+		}
+	}
+	return AppendBlock(bitmap.finishBytes(), *occupied)
 }
 
 // decodeSparseBlock is decodeBlock for a block of format version 2.

@@ -29,6 +29,9 @@ type LearningSettings struct {
 	// PartitionPeriod restricts each round to one in this many partitions, in turn, which shrinks the download.
 	// 0 derives it; a run without a coordinate map then uses all partitions.
 	PartitionPeriod int `json:"partition_period,omitzero" toml:"partition_period"`
+	// PreviewRatio is the grid of a preview over the root mean square of a round's change. A larger value shrinks the
+	// download. With 0, members train from the versions themselves.
+	PreviewRatio float64 `json:"preview_ratio,omitzero" toml:"preview_ratio"`
 
 	// StepRatio is the grid step over the median weighted magnitude. A larger value shrinks the download.
 	StepRatio float64 `json:"step_ratio" toml:"step_ratio"`
@@ -47,7 +50,7 @@ type LearningSettings struct {
 // GetDefaultLearningSettings returns the settings of a run that the operator does not adjust.
 func GetDefaultLearningSettings() LearningSettings {
 	return LearningSettings{
-		Decay: DefaultDecay, StepAhead: 0.85, AnnealFraction: 0.6,
+		Decay: DefaultDecay, StepAhead: 0.85, AnnealFraction: 0.6, PreviewRatio: 1.5,
 		StepRatio: 1.3, NormBoundRatio: 1.5, EntryBoundRatio: 4, DeltaBoundRatio: 0.85, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
 	}
 }
@@ -68,6 +71,7 @@ func (s LearningSettings) ValidateFields() error {
 		{"learning_rate", s.LearningRate, 1e-9, 1, true},
 		{"local_divergence", s.LocalDivergence, 0.01, 10, true},
 		{"partition_period", float64(s.PartitionPeriod), 1, 16, true},
+		{"preview_ratio", s.PreviewRatio, 0.01, 10, true},
 		{"step_ratio", s.StepRatio, 1e-3, 100, false},
 		{"norm_bound_ratio", s.NormBoundRatio, 0.1, 1e3, false},
 		{"entry_bound_ratio", s.EntryBoundRatio, 0.1, 1e3, false},

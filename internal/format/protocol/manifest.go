@@ -45,6 +45,8 @@ type Manifest struct {
 	// Updates is sorted by member. An empty round has no Updates and no Delta.
 	Updates []SavedUpdate `json:"updates"`
 	Delta   BlobReference `json:"delta,omitzero"`
+	// Preview is absent if members train from the version itself.
+	Preview Preview `json:"preview,omitzero"`
 
 	// excerptMember and excerptWeight are the Member and the SavedWeight of a ManifestExcerpt, or 0.
 	excerptMember uint32
@@ -104,6 +106,9 @@ func (m Manifest) FindUpdate(member uint32) (SavedUpdate, bool) {
 	return m.Updates[index], true
 }
 
+// QueryCompressed in a request for a plan admits a compressed checkpoint.
+const QueryCompressed = "compressed"
+
 // QueryLease in the operator's request for a plan makes that replica keep the plan's blobs until they are downloaded by digest.
 const QueryLease = "lease"
 
@@ -112,4 +117,6 @@ type DownloadPlan struct {
 	BaseVersion uint32 `json:"base_version"`
 	// Checkpoint holds BaseVersion. It is absent when the client already has that version.
 	Checkpoint BlobReference `json:"checkpoint,omitzero"`
+	// IsCompressed means that Checkpoint has the format of weights.CompressCheckpoint, and comes from RouteDownload.
+	IsCompressed bool `json:"is_compressed,omitzero"`
 }

@@ -42,6 +42,8 @@ type Plan struct {
 	// An update has entries only in the partitions whose index is PartitionPhase modulo PartitionPeriod. 0 admits all.
 	PartitionPeriod int `json:"partition_period,omitzero"`
 	PartitionPhase  int `json:"partition_phase,omitzero"`
+	// PreviewRatio is that of the LearningSettings.
+	PreviewRatio float64 `json:"preview_ratio,omitzero"`
 
 	EntryLimit int `json:"entry_limit"`
 	// ByteLimit covers the whole signed update.

@@ -100,6 +100,7 @@ type Publication struct {
 	SavedCount   int     `json:"saved_count"`
 	Scale        float64 `json:"scale"`
 	DeltaBytes   int64   `json:"delta_bytes"`
+	PreviewBytes int64   `json:"preview_bytes,omitzero"`
 	UploadBytes  int     `json:"upload_bytes_max"`
 	MergeSeconds float64 `json:"merge_seconds"`
 	// EntryCounts is the number of update entries that each aggregator merged.

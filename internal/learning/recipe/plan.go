@@ -80,7 +80,7 @@ func (i RoundInput) hasEnoughReports(reportCount int) bool {
 // latest statistics, which do not depend on the previous step or bounds. False statistics can still make the step too
 // coarse for the honest members in contact, so repeated coarse rounds refine it whatever is reported.
 func PlanRound(settings Settings, state State, input RoundInput) Plan {
-	plan := Plan{DecaysAfterSave: state.IsCalibrated, StepAhead: settings.StepAhead}
+	plan := Plan{DecaysAfterSave: state.IsCalibrated, StepAhead: settings.StepAhead, PreviewRatio: settings.PreviewRatio}
 	period := choosePartitionPeriod(settings, state, input)
 	if period > 1 {
 		// One phase is skipped after every second cycle, or a member saved in alternate rounds would never send the others.
