@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
@@ -73,8 +74,6 @@ func (c *coordinator) copySegment(ctx context.Context, id protocol.RunID, start 
 
 // copyPublishedSegment returns no values while the cache holds a version that is not published yet.
 func (c *coordinator) copyPublishedSegment(ctx context.Context, id protocol.RunID, start int) (version uint32, values []float32, err error) {
-	c.weights.mutex.Lock()
-	defer c.weights.mutex.Unlock()
 	parameterCount := 0
 	c.machine.readState(func(state *round.State) {
 		if run := state.GetLastRun(); run != nil && run.ID == id {
@@ -84,16 +83,14 @@ func (c *coordinator) copyPublishedSegment(ctx context.Context, id protocol.RunI
 	if parameterCount == 0 {
 		return 0, nil, protocol.NewRefusal(protocol.CodeGone, "run %s is not the newest run; request a download plan", id)
 	}
-	if cached := c.weights.model; cached != nil && cached.Run == id && cached.Valid && cached.Version > version {
-		return 0, nil, nil
-	}
 	// A client that disconnects must not interrupt a delta, which would invalidate the cache.
 	synchronizeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), viewTimeout)
 	defer cancel()
-	if err := c.synchronizeWeights(synchronizeContext, id, parameterCount, version); err != nil {
-		return 0, nil, err
-	}
-	return version, slices.Clone(c.weights.model.Values[start:min(start+weights.SegmentLength, parameterCount)]), nil
+	err = c.weights.readVersion(synchronizeContext, id, parameterCount, version, func(held *model.Model) error {
+		values = slices.Clone(held.Values[start:min(start+weights.SegmentLength, parameterCount)])
+		return nil
+	})
+	return version, values, err
 }
 
 func (c *coordinator) handleDeltaPrefix(call *apiCall) (any, error) {
@@ -115,9 +112,7 @@ func (c *coordinator) handleDeltaPrefix(call *apiCall) (any, error) {
 	defer file.Close()
 	prefix, err := codec.CutDelta(file, length)
 	if err == nil {
-		c.trimMutex.Lock()
 		prefix, err = codec.TrimDelta(prefix, length)
-		c.trimMutex.Unlock()
 	}
 	if err != nil {
 		return nil, err

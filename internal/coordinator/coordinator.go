@@ -66,8 +66,6 @@ type coordinator struct {
 	// signingKeys holds the private keys in signingKeyDirectory, by public key.
 	signingKeys  sync.Map
 	partitioning atomic.Pointer[codec.Partitioning]
-	// trimMutex lets one request at a time spend CPU time and memory on encoding a part of a delta.
-	trimMutex sync.Mutex
 }
 
 // RunService serves one replica until ctx ends or the replica fails.
@@ -122,6 +120,7 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 	if c.manifests, err = manifests.NewStore(c.node, c.node.GetStore().GetSize); err != nil {
 		return nil, err
 	}
+	c.weights.source = c
 	c.loadSigningKeys()
 	c.pool = mergepool.NewPool(mergepool.PoolConfig{
 		Client: c.newHTTPClient(identity.RoleAggregator), SelfAddress: c.Node.Address, Logger: c.Logger,

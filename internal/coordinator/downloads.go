@@ -2,14 +2,17 @@ package coordinator
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
+	"net/url"
 	"time"
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/wait"
 )
 
 // refuseRestoredRun refuses a member's request whose path names a restored run. The backup may predate versions and
@@ -113,22 +116,71 @@ func (c *coordinator) handleCheckpoint(call *apiCall) (any, error) {
 	})
 }
 
-func (c *coordinator) handlePlan(call *apiCall) (any, error) {
-	var from *uint32
-	if query := call.request.URL.Query(); query.Has("from") {
-		version, err := parseVersion(query.Get("from"))
-		if err != nil {
-			return nil, err
+// handleDownload serves only the blobs that the run lists for download. A member also knows the digests of manifests and updates.
+func (c *coordinator) handleDownload(call *apiCall) (any, error) {
+	var blob protocol.BlobReference
+	if err := c.readRequestedVersion(call, func(run *round.Run, _ uint32) error {
+		for _, blob = range run.ListDownloads() {
+			if blob.Digest.String() == call.request.PathValue("digest") {
+				return nil
+			}
 		}
-		from = &version
+		return protocol.NewRefusal(protocol.CodeGone, "run %s retains no download %.80q; request a plan", run.ID, call.request.PathValue("digest"))
+	}); err != nil {
+		return nil, err
 	}
-	var plan protocol.DownloadPlan
-	err := c.readRequestedVersion(call, func(run *round.Run, version uint32) (err error) {
-		plan, err = run.PlanDownload(version, from)
-		if err == nil && call.peer.Role == identity.RoleOperator && call.request.URL.Query().Has(protocol.QueryLease) {
-			c.leaseBlobs(run.ListPlanBlobs(plan, version))
-		}
+	return nil, c.serveBlob(call, blob.Digest)
+}
+
+// parseHeldVersion returns nil if the query does not name a version that the client holds.
+//
+//nolint:nilnil // Such a query is regular.
+func parseHeldVersion(query url.Values) (*uint32, error) {
+	if !query.Has("from") {
+		return nil, nil
+	}
+	version, err := parseVersion(query.Get("from"))
+	return &version, err
+}
+
+func (c *coordinator) handlePreviewPlan(call *apiCall) (any, error) {
+	from, err := parseHeldVersion(call.request.URL.Query())
+	if err != nil {
+		return nil, err
+	}
+	var step protocol.PreviewStep
+	err = c.readRequestedVersion(call, func(run *round.Run, _ uint32) (err error) {
+		step, err = run.PlanPreviewStep(from)
 		return err
 	})
-	return plan, err
+	return step, err
+}
+
+// handlePlan waits for the compressed checkpoint of a run that has just finished, because all members then ask for it.
+func (c *coordinator) handlePlan(call *apiCall) (any, error) {
+	query := call.request.URL.Query()
+	from, err := parseHeldVersion(query)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(call.request.Context(), viewTimeout)
+	defer cancel()
+	for {
+		plan, isPending := protocol.DownloadPlan{}, false
+		err := c.readRequestedVersion(call, func(run *round.Run, version uint32) (err error) {
+			if query.Has(protocol.QueryCompressed) {
+				plan, err = run.PlanCompressedDownload(version, from)
+				isPending = run.IsCompressedCheckpointDue() && version == run.GetVersion() && plan.Checkpoint.Size > 0
+				return err
+			}
+			plan, err = run.PlanDownload(version, from)
+			if err == nil && call.peer.Role == identity.RoleOperator && query.Has(protocol.QueryLease) {
+				c.leaseBlobs(run.ListPlanBlobs(plan, version))
+			}
+			return err
+		})
+		if !isPending || !wait.SleepForDuration(ctx, minimumProposalDelay/2) {
+			return plan, err
+		}
+	}
 }

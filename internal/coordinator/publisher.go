@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/learning/recipe"
 	"sparsemerge/internal/replica"
 )
@@ -116,48 +118,71 @@ func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound)
 	}
 	p.prepared = nil
 	p.Logger.Info("published version", "run", command.Run, "version", command.Round, "saved_count", command.Publication.SavedCount,
-		"delta_bytes", command.Delta.Size, "scale", command.Publication.Scale, "merge_seconds", command.Publication.MergeSeconds,
+		"delta_bytes", command.Delta.Size, "preview_bytes", command.Publication.PreviewBytes, "scale", command.Publication.Scale, "merge_seconds", command.Publication.MergeSeconds,
 		"prepare_seconds", prepareTime.Seconds(), "commit_seconds", time.Since(start).Seconds())
 	return nil
 }
 
 // prepareVersion merges the round and computes its manifest.
-func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRound) (_ *publication, err error) {
-	manifest, start := current.manifest, time.Now()
-	prepared := &publication{command: round.Publish{Run: manifest.Run, Round: manifest.Version}}
+func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRound) (*publication, error) {
+	start := time.Now()
+	prepared := &publication{manifest: current.manifest}
+	manifest, command := &prepared.manifest, &prepared.command
+	previous, _, err := p.GetManifest(ctx, manifest.Run, manifest.Version-1)
+	if err != nil {
+		return nil, err
+	}
+	manifest.Weights, manifest.Preview = previous.Weights, protocol.Preview{Grids: previous.Preview.Grids, Weights: previous.Preview.Weights}
 	var merged mergepool.Result
-	var encoded []byte
 	if len(manifest.Updates) > 0 {
 		if merged, err = p.pool.MergeJob(ctx, current.job); err != nil {
 			return nil, err
 		}
-		partitioning, err := p.getPartitioning(current.job.ParameterCount)
-		if err != nil {
-			return nil, err
-		}
-		if encoded, err = codec.EncodeDelta(partitioning, merged.Sums); err != nil {
-			return nil, err
-		}
+		command.Publication.MergeSeconds = time.Since(start).Seconds()
 		current.outcome.SumNorm = math.Sqrt(merged.SquaredNorm)
 		manifest.Scale = recipe.ComputeRoundScale(current.outcome)
-		manifest.Delta = protocol.BlobReference{Digest: digest.ComputeSHA256(encoded), Size: int64(len(encoded))}
-		// The delta travels to the other replicas' disks while this one applies it.
-		delta, err := p.node.StartDistribution(ctx, replica.Blob{Digest: manifest.Delta.Digest, Content: encoded})
-		if err != nil {
+		deltaNorm := float64(manifest.GetFactor()) * current.outcome.SumNorm
+		manifest.Preview = protocol.Preview{Grids: recipe.ChoosePreviewGrids(manifest.Plan, previous.Preview.Grids, deltaNorm, len(merged.Sums))}
+		if err := p.applySums(ctx, prepared, merged.Sums, previous.Preview.Grids); err != nil {
 			return nil, err
 		}
-		prepared.blobs = append(prepared.blobs, delta)
 	}
-	prepared.command.Delta = manifest.Delta
-	prepared.command.Publication = protocol.Publication{
-		SavedCount: len(manifest.Updates), Scale: manifest.Scale, DeltaBytes: manifest.Delta.Size, UploadBytes: current.uploadBytes,
-		MergeSeconds: time.Since(start).Seconds(), EntryCounts: merged.EntryCounts,
+	command.Run, command.Round, command.Delta = manifest.Run, manifest.Version, manifest.Delta
+	if !manifest.Preview.IsZero() {
+		command.Preview = &manifest.Preview.Difference
 	}
-	if manifest.Weights, err = p.advanceWeights(ctx, manifest, current.job.ParameterCount, encoded); err != nil {
-		return nil, err
+	command.Publication = protocol.Publication{
+		SavedCount: len(manifest.Updates), Scale: manifest.Scale, DeltaBytes: manifest.Delta.Size, PreviewBytes: manifest.Preview.Difference.Size,
+		UploadBytes: current.uploadBytes, MergeSeconds: command.Publication.MergeSeconds, EntryCounts: merged.EntryCounts,
 	}
-	prepared.manifest = manifest
 	return prepared, nil
+}
+
+// applySums completes the manifest with the delta, the weights and the preview.
+func (p *publisher) applySums(ctx context.Context, prepared *publication, sums []int32, previousGrids weights.Grids) error {
+	manifest := &prepared.manifest
+	distribute := func(content []byte) (protocol.BlobReference, error) {
+		blob, err := p.node.StartDistribution(ctx, replica.Blob{Digest: digest.ComputeSHA256(content), Content: content})
+		prepared.blobs = append(prepared.blobs, blob)
+		return protocol.BlobReference{Digest: blob.Digest, Size: int64(len(content))}, err
+	}
+	partitioning, err := p.getPartitioning(len(sums))
+	if err != nil {
+		return err
+	}
+	delta, err := codec.EncodeDelta(partitioning, sums)
+	if err != nil {
+		return err
+	}
+	// The delta travels to the other replicas' disks while this one applies it.
+	if manifest.Delta, err = distribute(delta); err != nil {
+		return err
+	}
+	advance, err := p.weights.addSums(ctx, *manifest, sums, previousGrids)
+	if manifest.Weights, manifest.Preview.Weights = advance.Weights, advance.PreviewWeights; err == nil && !manifest.Preview.IsZero() {
+		manifest.Preview.Difference, err = distribute(bytes.Join(advance.Difference, nil))
+	}
+	return err
 }
 
 // signManifest also returns the Command.KeyEpoch of the command that commits the manifest.

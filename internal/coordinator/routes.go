@@ -66,6 +66,8 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RoutePlan, reader, c.handlePlan)
 	handle(protocol.RouteDelta, reader, c.handleDelta)
 	handle(protocol.RouteCheckpoint, reader, c.handleCheckpoint)
+	handle(protocol.RoutePreviewPlan, reader, c.handlePreviewPlan)
+	handle(protocol.RouteDownload, reader, c.handleDownload)
 	handle(protocol.RouteWeights, reader, c.handleWeights)
 	handle(protocol.RouteDeltaPrefix, reader, c.handleDeltaPrefix)
 	handle(protocol.RouteCacheIndex, cache, c.handleCacheIndex)

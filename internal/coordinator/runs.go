@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"math"
 	"runtime/debug"
 	"slices"
@@ -72,11 +73,17 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 		Manifest: signed.Digest, Recipe: recipe.CreateState(values, shapes, specification.HasCoordinateMap()),
 		CoordinateMap: specification.CoordinateMap.Digest, CoordinateMapSize: specification.CoordinateMap.Size,
 	}
+	derived := &derivedBlobs{node: c.node}
+	defer derived.releaseBlobs()
+	derived.storeBlob(&create.Compressed, func(writer io.Writer) error { return weights.WriteCompressedCheckpoint(writer, values) })
+	if err := derived.syncs.Wait(); err != nil {
+		return nil, err
+	}
 	debug.FreeOSMemory() // The weights cache is about to allocate as much as values took.
 	if err := c.waitForLastResult(ctx, request.Run); err != nil {
 		return nil, err
 	}
-	return c.executeOperatorCommand(call, &round.Command{CreateRun: create, KeyEpoch: keyEpoch}, append(blobs, signed)...)
+	return c.executeOperatorCommand(call, &round.Command{CreateRun: create, KeyEpoch: keyEpoch}, append(blobs, signed, derived.listBlobs()[0])...)
 }
 
 // waitForLastResult waits for the result of the newest run, because the creation of next ends its evaluations.

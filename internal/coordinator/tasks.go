@@ -33,14 +33,14 @@ type task struct {
 }
 
 func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
-	publisher := &publisher{coordinator: c}
+	publisher, follower := &publisher{coordinator: c}, c.newVersionFollower()
 	opener, contacts := &roundOpener{coordinator: c}, &contactRecorder{coordinator: c}
 	for _, work := range []task{
 		{name: "probe quorum", step: c.probeQuorum, getInterval: func() time.Duration { return quorumProbeInterval }},
 		{name: "count refusals", step: c.flushCounts, getInterval: func() time.Duration { return countFlushInterval }},
 		c.newMembershipTask(),
 		{name: "request signing key", step: c.requestSigningKey, followsProgress: true},
-		{name: "follow versions", step: c.followVersions, followsProgress: true},
+		{name: "follow versions", step: follower.followVersions, getInterval: follower.getInterval, followsProgress: true},
 		{name: "commit elapsed time", step: c.commitElapsedTime, getInterval: c.getTickDelay, followsProgress: true},
 		{name: "open round", isLeaderOnly: true, step: opener.openRound, getInterval: opener.getInterval, followsProgress: true, events: c.machine.enrolments},
 		{name: "record contacts", isLeaderOnly: true, step: contacts.recordContacts},

@@ -2,13 +2,16 @@ package coordinator
 
 import (
 	"log/slog"
-	"math"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/client/model"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/replica"
 	"sparsemerge/internal/replica/blob"
 )
@@ -23,18 +26,18 @@ func TestDamagedUnproposedCheckpointIsDiscarded(t *testing.T) {
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
-	name, err := c.node.GetStore().PutBlob([]byte("checkpoint"))
-	require.NoError(t, err)
-	isReleased := false
-	c.weights.checkpoint = &localCheckpoint{release: func() { isReleased = true }}
-	c.weights.checkpoint.Version, c.weights.checkpoint.Checkpoint.Digest = math.MaxUint32, name
-	require.NoError(t, c.followVersions(t.Context()))
-	require.NotNil(t, c.weights.checkpoint)
+	c.machine.state.Runs = []*round.Run{{Manifests: make([]digest.Digest, 2), Settings: protocol.GetDefaultRunSettings()}}
+	follower, built := c.newVersionFollower(), &derivedBlobs{node: c.node}
+	require.NoError(t, buildCheckpoint(t.Context(), built, &model.Model{Version: 1, Values: []float32{1}}))
+	require.NoError(t, built.syncs.Wait())
+	name := built.command.AddCheckpoint.Checkpoint.Digest
+	follower.derivations[1].built = built
+	require.NoError(t, follower.followVersions(t.Context()))
+	require.NotNil(t, follower.derivations[1].built)
 
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "blobs", name.String()[:1], name.String()), []byte("damaged"), 0o600))
 	_, err = c.node.GetStore().ReadBlob(name) // as a peer's fetch does
 	require.ErrorIs(t, err, blob.ErrCorrupt)
-	require.NoError(t, c.followVersions(t.Context()))
-	require.Nil(t, c.weights.checkpoint)
-	require.True(t, isReleased)
+	require.NoError(t, follower.followVersions(t.Context()))
+	require.Nil(t, follower.derivations[1].built)
 }

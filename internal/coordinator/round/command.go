@@ -43,6 +43,7 @@ type Command struct {
 	Publish        *Publish        `json:"publish,omitempty"`
 
 	AddCheckpoint *AddCheckpoint `json:"add_checkpoint,omitempty"`
+	AddKeyframe   *AddKeyframe   `json:"add_keyframe,omitempty"`
 	Evaluate      *Evaluate      `json:"evaluate,omitempty"`
 	Screen        *Screen        `json:"screen,omitempty"`
 
@@ -53,7 +54,9 @@ type Command struct {
 	Restore       *Restore       `json:"restore,omitempty"`
 	Upgrade       *Upgrade       `json:"upgrade,omitempty"`
 
-	ArchiveManifests   *ArchiveManifests   `json:"archive_manifests,omitempty"`
+	ArchiveManifests        *ArchiveManifests     `json:"archive_manifests,omitempty"`
+	AddCompressedCheckpoint *CompressedCheckpoint `json:"add_compressed_checkpoint,omitempty"`
+
 	RevokeCertificates *RevokeCertificates `json:"revoke_certificates,omitempty"`
 	AddKeyEpoch        *AddKeyEpoch        `json:"add_key_epoch,omitempty"`
 	RecordConnection   *RecordConnection   `json:"record_connection,omitempty"`
@@ -109,6 +112,8 @@ func (c *Command) getOperation() operation {
 		{c.OpenRound != nil, c.OpenRound},
 		{c.Publish != nil, c.Publish},
 		{c.AddCheckpoint != nil, c.AddCheckpoint},
+		{c.AddKeyframe != nil, c.AddKeyframe},
+		{c.AddCompressedCheckpoint != nil, c.AddCompressedCheckpoint},
 		{c.Screen != nil, c.Screen},
 		{c.LogRefusal != nil, c.LogRefusal},
 		{c.LogStateLoss != nil, c.LogStateLoss},

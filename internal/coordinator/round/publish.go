@@ -28,6 +28,8 @@ type Publish struct {
 	Manifest    digest.Digest          `json:"manifest"`
 	Delta       protocol.BlobReference `json:"delta,omitzero"`
 	Publication protocol.Publication   `json:"publication"`
+	// Preview is the difference of the previews, or nil if the version has none.
+	Preview *protocol.BlobReference `json:"preview,omitempty"`
 	// TrainedTime is what the round adds to Run.TrainedTime if it has saved an update.
 	TrainedTime time.Duration `json:"trained_time,omitzero"`
 	Correction
@@ -79,6 +81,7 @@ func (r *Run) addVersion(command *Publish) {
 		}
 	}
 	r.Manifests, r.Retained.Deltas[command.Round] = append(r.Manifests, command.Manifest), command.Delta
+	r.addPreview(command.Preview)
 	r.Round, r.LastPublication, r.CoarseRoundCount = nil, &command.Publication, command.CoarseRoundCount
 	for _, member := range command.RestoredMembers {
 		r.Screening.endWeightLimit(member)

@@ -14,13 +14,19 @@ type Retained struct {
 	// Deltas has a zero reference for an empty round.
 	Deltas   map[uint32]protocol.BlobReference `json:"deltas"`
 	Payloads map[uint32][]RetainedUpdate       `json:"payloads"`
+	// Previews is sorted by version, and empty if the newest version has no preview.
+	Previews []protocol.PreviewStep `json:"previews,omitempty"`
+	// CompressedStart holds version 0.
+	CompressedStart protocol.BlobReference `json:"compressed_start,omitzero"`
+	CompressedEnd   CompressedCheckpoint   `json:"compressed_end,omitzero"`
 }
 
-func newRetained(initial protocol.BlobReference) Retained {
+func newRetained(initial, compressed protocol.BlobReference) Retained {
 	return Retained{
-		Checkpoints: map[uint32]protocol.BlobReference{0: initial},
-		Deltas:      map[uint32]protocol.BlobReference{},
-		Payloads:    map[uint32][]RetainedUpdate{},
+		CompressedStart: compressed,
+		Checkpoints:     map[uint32]protocol.BlobReference{0: initial},
+		Deltas:          map[uint32]protocol.BlobReference{},
+		Payloads:        map[uint32][]RetainedUpdate{},
 	}
 }
 
@@ -29,10 +35,8 @@ func (r *Run) listBlobs() []digest.Digest {
 	for _, blob := range r.ArchivedManifests {
 		blobs = append(blobs, blob.Digest)
 	}
-	for _, references := range []map[uint32]protocol.BlobReference{r.Retained.Checkpoints, r.Retained.Deltas} {
-		for _, reference := range references {
-			blobs = append(blobs, reference.Digest)
-		}
+	for _, reference := range r.ListDownloads() {
+		blobs = append(blobs, reference.Digest)
 	}
 	for _, payload := range r.ListPayloads(0) {
 		if len(payload.Stores) == 0 {
@@ -69,6 +73,7 @@ func (r *Run) archiveRun() {
 	clear(r.Evaluation.Reports)
 	clear(r.Evaluation.SampleCounts)
 	clear(r.Retained.Payloads)
+	r.Retained.Previews, r.Retained.CompressedStart = nil, protocol.BlobReference{}
 	clear(r.Participants)
 	r.Screening = Screening{}
 	r.Retained.pruneVersions(r.GetVersion(), r.Evaluation.getFallbackVersion(), r.Evaluation.Result.Version)
@@ -155,6 +160,11 @@ func (r *Run) GetLastCheckpoint() uint32 {
 	return version
 }
 
+// IsCheckpointDue reports whether the newest version needs a checkpoint. That of a finished run does not.
+func (r *Run) IsCheckpointDue() bool {
+	return r.Ending != protocol.RunFinished && r.GetVersion() >= r.GetLastCheckpoint()+r.Settings.CheckpointInterval
+}
+
 // AddCheckpoint replicates a checkpoint, which lets older deltas be dropped.
 type AddCheckpoint struct {
 	Run        protocol.RunID         `json:"run"`
@@ -164,7 +174,7 @@ type AddCheckpoint struct {
 
 func (c *AddCheckpoint) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
-	if err != nil || c.Version <= run.GetLastCheckpoint() {
+	if err != nil || run != s.GetLastRun() || c.Version <= run.GetLastCheckpoint() {
 		return decision{}, err
 	}
 	return newEffect(func(auditor) { run.Retained.Checkpoints[c.Version] = c.Checkpoint }), nil

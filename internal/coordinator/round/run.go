@@ -138,13 +138,14 @@ func (r *Run) markFinished(log auditor) {
 
 // CreateRun starts a run at version 0.
 type CreateRun struct {
-	Request           protocol.RunRequest `json:"request"`
-	ParameterCount    int                 `json:"parameter_count"`
-	CheckpointSize    int64               `json:"checkpoint_size"`
-	Manifest          digest.Digest       `json:"manifest"`
-	Recipe            recipe.State        `json:"recipe"`
-	CoordinateMap     digest.Digest       `json:"coordinate_map,omitzero"`
-	CoordinateMapSize int64               `json:"coordinate_map_size,omitzero"`
+	Request           protocol.RunRequest    `json:"request"`
+	ParameterCount    int                    `json:"parameter_count"`
+	CheckpointSize    int64                  `json:"checkpoint_size"`
+	Compressed        protocol.BlobReference `json:"compressed,omitzero"`
+	Manifest          digest.Digest          `json:"manifest"`
+	Recipe            recipe.State           `json:"recipe"`
+	CoordinateMap     digest.Digest          `json:"coordinate_map,omitzero"`
+	CoordinateMapSize int64                  `json:"coordinate_map_size,omitzero"`
 }
 
 func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
@@ -168,7 +169,7 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 			ParameterCount: c.ParameterCount, Specification: c.Request.Specification, Recipe: c.Recipe,
 			CoordinateMap: c.CoordinateMap, CoordinateMapSize: c.CoordinateMapSize,
 			Manifests:    []digest.Digest{c.Manifest},
-			Retained:     newRetained(protocol.BlobReference{Digest: c.Request.Checkpoint, Size: c.CheckpointSize}),
+			Retained:     newRetained(protocol.BlobReference{Digest: c.Request.Checkpoint, Size: c.CheckpointSize}, c.Compressed),
 			Participants: map[uint32]Participant{},
 			Evaluation:   NewEvaluation(),
 		})

@@ -5,14 +5,20 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+
+	"sparsemerge/internal/format/parallel"
 )
 
 // SegmentLength is the number of values in a segment; only a vector's last segment has fewer.
 const SegmentLength = 1 << 15
+
+// segmentBatchCount bounds the memory of the segments that await their write.
+const segmentBatchCount = 256
 
 var (
 	getSegmentEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
@@ -39,6 +45,33 @@ func EncodeSegment(values []float32) ([]byte, error) {
 	}
 	binary.LittleEndian.PutUint32(output, uint32(len(output)-4))
 	return output, nil
+}
+
+// WriteCompressedCheckpoint writes the segments of values, which it encodes on all cores.
+func WriteCompressedCheckpoint(writer io.Writer, values []float32) error {
+	for batch := range slices.Chunk(slices.Collect(slices.Chunk(values, SegmentLength)), segmentBatchCount) {
+		segments := make(net.Buffers, len(batch))
+		if err := parallel.RunTasks(len(batch), func(_ *struct{}, index int) (err error) {
+			segments[index], err = EncodeSegment(batch[index])
+			return err
+		}); err != nil {
+			return err
+		}
+		if _, err := segments.WriteTo(writer); err != nil {
+			return fmt.Errorf("write compressed checkpoint: %w", err)
+		}
+	}
+	return nil
+}
+
+// ReadCompressedCheckpoint fills values from their segments. The caller verifies the values with ComputeDigest.
+func ReadCompressedCheckpoint(reader io.Reader, values []float32) error {
+	for segment := range slices.Chunk(values, SegmentLength) {
+		if err := ReadSegment(reader, segment); err != nil {
+			return fmt.Errorf("read compressed checkpoint: %w", err)
+		}
+	}
+	return nil
 }
 
 // ReadSegment fills values from the next segment. It returns io.EOF if reader ends before the segment's first byte.

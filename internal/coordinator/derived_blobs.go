@@ -1,0 +1,229 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sparsemerge/internal/client/model"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
+	"sparsemerge/internal/replica"
+)
+
+const minimumProposalDelay = 100 * time.Millisecond
+
+// keyframeSpans are the distances, in keyframes, of the earlier ones from which a difference leads to a new keyframe.
+// That from the last one would be as large as the rounds' differences together.
+var keyframeSpans = []int{2, 3, 4}
+
+// derivation is a kind of blob that every replica builds from its weights, with the same bytes, and the leader then commits.
+type derivation struct {
+	isDue func(run *round.Run) bool
+	build func(ctx context.Context, built *derivedBlobs, version *model.Model) error
+	// built is nil unless blobs await their command.
+	built *derivedBlobs
+}
+
+// derivedBlobs are stored and pinned on this replica.
+type derivedBlobs struct {
+	node    *replica.Node
+	command round.Command
+	// references point into command, and are set once syncs has ended.
+	references []*protocol.BlobReference
+	syncs      errgroup.Group
+	releases   sync.Map
+	// proposeAt leaves the other replicas time to build the same bytes, so that they need not fetch them.
+	proposeAt time.Time
+}
+
+// storeBlob returns after write, before the fsync, which therefore delays no publication.
+func (d *derivedBlobs) storeBlob(reference *protocol.BlobReference, write func(io.Writer) error) {
+	written := make(chan struct{})
+	signalWrite := sync.OnceFunc(func() { close(written) })
+	d.references = append(d.references, reference)
+	d.syncs.Go(func() (err error) {
+		defer signalWrite()
+		var release func()
+		if reference.Digest, reference.Size, release, err = d.node.GetStore().PutStream(func(writer io.Writer) error {
+			defer signalWrite()
+			return write(writer)
+		}); err == nil {
+			d.releases.Store(reference, release)
+		}
+		return err
+	})
+	<-written
+}
+
+func (d *derivedBlobs) listBlobs() (blobs []replica.Blob) {
+	for _, reference := range d.references {
+		blobs = append(blobs, replica.Blob{Digest: reference.Digest})
+	}
+	return blobs
+}
+
+func (d *derivedBlobs) releaseBlobs() {
+	for _, release := range d.releases.Range {
+		release.(func())()
+	}
+}
+
+// versionFollower is the task that applies each published version to the weights cache, and derives the blobs that are due.
+type versionFollower struct {
+	weights     *weightsCache
+	machine     *machine
+	node        *replica.Node
+	isConnected func() bool
+	execute     func(ctx context.Context, command *round.Command, blobs ...replica.Blob) (round.Result, error)
+	derivations []*derivation
+}
+
+func (c *coordinator) newVersionFollower() *versionFollower {
+	f := &versionFollower{weights: &c.weights, machine: c.machine, node: c.node, isConnected: c.isConnected.Load, execute: c.executeCommand}
+	f.derivations = []*derivation{
+		{isDue: (*round.Run).IsKeyframeDue, build: f.buildKeyframe},
+		{isDue: (*round.Run).IsCheckpointDue, build: buildCheckpoint},
+		{isDue: (*round.Run).IsCompressedCheckpointDue, build: buildCompressedCheckpoint},
+	}
+	return f
+}
+
+func (f *versionFollower) getInterval() time.Duration {
+	if slices.ContainsFunc(f.derivations, func(kind *derivation) bool { return kind.built != nil }) {
+		return minimumProposalDelay
+	}
+	return time.Second
+}
+
+func (f *versionFollower) followVersions(ctx context.Context) error {
+	var run protocol.RunID
+	var parameterCount int
+	var version uint32
+	var due []*derivation
+	f.machine.readState(func(state *round.State) {
+		last := state.GetLastRun()
+		if last != nil && last.Ending != protocol.RunRestored {
+			run, parameterCount, version = last.ID, last.ParameterCount, last.GetVersion()
+		}
+		for _, kind := range f.derivations {
+			if kind.built != nil && !f.isProposable(state, kind.built) {
+				kind.built.releaseBlobs()
+				kind.built = nil
+			}
+			if kind.built == nil && !run.IsZero() && kind.isDue(last) {
+				due = append(due, kind)
+			}
+		}
+	})
+	// A replica that is not connected may be replaying its log, and would rebuild versions that have long been superseded.
+	if run.IsZero() {
+		f.weights.discardWeights()
+	} else if f.isConnected() {
+		if err := f.advanceWeights(ctx, run, parameterCount, version, due); err != nil {
+			return err
+		}
+	}
+	for _, kind := range f.derivations {
+		if built := kind.built; built != nil && f.node.IsLeader() && time.Now().After(built.proposeAt) {
+			if _, err := f.execute(ctx, new(built.command), built.listBlobs()...); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// isProposable is false for a damaged blob too, which is built again because no peer need have it.
+func (f *versionFollower) isProposable(state *round.State, built *derivedBlobs) bool {
+	_, changesState := state.PreviewCommand(&built.command)
+	return changesState && !slices.ContainsFunc(built.listBlobs(), func(blob replica.Blob) bool { return !f.node.GetStore().HasBlob(blob.Digest) })
+}
+
+// advanceWeights brings the cache to version, and builds the blobs that are due.
+func (f *versionFollower) advanceWeights(ctx context.Context, run protocol.RunID, parameterCount int, version uint32, due []*derivation) error {
+	var start time.Time
+	var buildErrors []error
+	err := f.weights.readVersion(ctx, run, parameterCount, version, func(held *model.Model) error {
+		start = time.Now()
+		for _, kind := range due {
+			kind.built = &derivedBlobs{node: f.node}
+			buildErrors = append(buildErrors, kind.build(ctx, kind.built, held))
+		}
+		return nil
+	})
+	for index, buildError := range buildErrors {
+		kind := due[index]
+		buildError = errors.Join(buildError, kind.built.syncs.Wait())
+		if kind.built.proposeAt = time.Now().Add(2*time.Since(start) + minimumProposalDelay); buildError != nil {
+			kind.built.releaseBlobs()
+			kind.built, err = nil, fmt.Errorf("store a checkpoint or keyframe of version %d: %w", version, buildError)
+		}
+	}
+	return err
+}
+
+func buildCheckpoint(_ context.Context, built *derivedBlobs, version *model.Model) error {
+	built.command.AddCheckpoint = &round.AddCheckpoint{Run: version.Run, Version: version.Version}
+	built.storeBlob(&built.command.AddCheckpoint.Checkpoint, func(writer io.Writer) error { return weights.WriteCheckpoint(writer, version.Values) })
+	return nil
+}
+
+func buildCompressedCheckpoint(_ context.Context, built *derivedBlobs, version *model.Model) error {
+	checkpoint := &round.CompressedCheckpoint{Run: version.Run, Version: version.Version}
+	built.command.AddCompressedCheckpoint = checkpoint
+	built.storeBlob(&checkpoint.Blob, func(writer io.Writer) error { return weights.WriteCompressedCheckpoint(writer, version.Values) })
+	return nil
+}
+
+func (f *versionFollower) buildKeyframe(ctx context.Context, built *derivedBlobs, version *model.Model) error {
+	var keyframes []protocol.PreviewStep
+	if err := f.machine.readRun(version.Run, func(run *round.Run) error { keyframes = run.ListKeyframes(); return nil }); err != nil {
+		return err
+	}
+	built.command.AddKeyframe = &round.AddKeyframe{Run: version.Run, Steps: make([]protocol.PreviewStep, 0, 1+len(keyframeSpans))}
+	err := f.addStep(ctx, built, version, nil)
+	for _, span := range keyframeSpans {
+		if err == nil && span <= len(keyframes) {
+			err = f.addStep(ctx, built, version, &keyframes[span-1])
+		}
+	}
+	return err
+}
+
+// addStep stores the difference from keyframe, or from zeros, to the preview of version.
+func (f *versionFollower) addStep(ctx context.Context, built *derivedBlobs, version *model.Model, keyframe *protocol.PreviewStep) error {
+	manifest, _, err := f.weights.source.GetManifest(ctx, version.Run, version.Version)
+	if err != nil {
+		return err
+	}
+	step := protocol.PreviewStep{IsKeyframe: keyframe == nil, Version: version.Version}
+	var base io.ReadCloser
+	var baseManifest protocol.Manifest
+	if keyframe != nil {
+		if baseManifest, _, err = f.weights.source.GetManifest(ctx, version.Run, keyframe.Version); err != nil {
+			return err
+		}
+		if base, err = f.node.OpenBlob(ctx, keyframe.Blob.Digest); err != nil {
+			return nil //nolint:nilerr // If every replica has lost the keyframe, members take the other steps.
+		}
+		defer base.Close()
+		step.From = keyframe.Version
+	}
+	parts, err := weights.EncodeDifference(version.Partitioning, version.Values, manifest.Preview.Grids, base, baseManifest.Preview.Grids)
+	if err != nil {
+		return err
+	}
+	command := built.command.AddKeyframe
+	command.Steps = append(command.Steps, step)
+	built.storeBlob(&command.Steps[len(command.Steps)-1].Blob, func(writer io.Writer) error { _, err := (*net.Buffers)(&parts).WriteTo(writer); return err })
+	return nil
+}
