@@ -2,77 +2,163 @@ package aggregator
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
-	"io"
 	"net/http"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/format/shard"
 )
 
 const (
-	// cachedBlobCount exceeds the length of the cache index, so no request evicts a blob that is still in demand.
-	cachedBlobCount = 4
+	// grantedBlobCount bounds the chunk indices in memory. Each takes 1/8192 of its blob's size.
+	grantedBlobCount = 64
 	// memberRequestLimit bounds the concurrent requests of one member key.
 	memberRequestLimit = 4
 	// A transfer must end within baseTransferTimeout plus its size at minimumBytesPerSecond.
 	baseTransferTimeout   = time.Minute
-	minimumBytesPerSecond = 64 << 10
+	minimumBytesPerSecond = 16 << 10
 )
 
-// downloadCache serves the newest deltas and the coordinate map to members. A coordinator authorizes each request, so
-// the cache holds no roster, and serves nothing once the member or this aggregator is revoked.
+// downloadCache serves members the blobs that they could download from a coordinator.
 type downloadCache struct {
-	credentials *identity.Credentials
-	origin      *client.Client
+	*scatter
+	grants      atomic.Pointer[grantSet]
+	grantHedger client.Hedger
 
 	mutex         sync.Mutex
-	blobs         *lru.Cache[protocol.BlobReference, *cachedBlob]
 	requestCounts map[string]int
 }
 
-func newDownloadCache(credentials *identity.Credentials, origin *client.Client) (*downloadCache, error) {
-	blobs, err := lru.New[protocol.BlobReference, *cachedBlob](cachedBlobCount)
-	return &downloadCache{credentials: credentials, origin: origin, blobs: blobs, requestCounts: map[string]int{}}, err
+// grantSet holds the member keys and the blobs that a coordinator has approved. It is used only under the aggregator's lease,
+// and is replaced when a heartbeat reply has another KeyRevision. So it outlives a revocation by at most the lease.
+type grantSet struct {
+	memberKeys sync.Map
+	blobs      *lru.Cache[digest.Digest, shard.ChunkIndex]
 }
 
-// ServeHTTP serves protocol.RouteCacheIndex and protocol.RouteCacheBlob. The caller admits only member keys.
-func (c *downloadCache) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	writer.Header().Set("Content-Type", "application/json")
-	if err := c.serveMember(writer, request); err != nil {
-		refusal := protocol.ConvertToRefusal(err)
-		writer.WriteHeader(refusal.Code.GetHTTPStatus())
-		_ = json.NewEncoder(writer).Encode(refusal) // The member continues with a coordinator in any case.
+func newDownloadCache(config ServerConfig, coordinators *coordinatorSet) *downloadCache {
+	cache := &downloadCache{scatter: newScatter(config, coordinators), requestCounts: map[string]int{}}
+	cache.discardGrants()
+	return cache
+}
+
+func (c *downloadCache) discardGrants() {
+	blobs, _ := lru.New[digest.Digest, shard.ChunkIndex](grantedBlobCount) // Only a size below 1 fails.
+	c.grants.Store(&grantSet{blobs: blobs})
+}
+
+// applyReply takes a coordinator's reply to a heartbeat that had the state previous.
+func (c *downloadCache) applyReply(previous shard.CacheState, reply shard.HeartbeatReply) {
+	c.caches.Store(&reply.Caches)
+	if reply.KeyRevision != previous.KeyRevision {
+		c.discardGrants()
+	}
+	if index := reply.NewestIndex; index != nil {
+		c.grants.Load().blobs.Add(index.Digest, *index)
+		go func() {
+			if err := c.fillBlob(*index); err != nil {
+				c.config.Logger.Warn("the cache could not fetch the newest blob", "error", err)
+			}
+		}()
 	}
 }
 
-func (c *downloadCache) serveMember(writer http.ResponseWriter, request *http.Request) error {
-	memberKey := c.credentials.IdentifyPeer(request.TLS).MemberKey
-	defer c.addRequests(string(memberKey), -1)
-	if c.addRequests(string(memberKey), 1) > memberRequestLimit {
+// getGrant asks a coordinator only if the member or the blob, which may be zero, is not granted yet.
+func (c *downloadCache) getGrant(ctx context.Context, request shard.GrantRequest) (shard.ChunkIndex, error) {
+	grants := c.grants.Load() // A grant that overlaps a revocation must enter the discarded set.
+	index, hasBlob := grants.blobs.Get(request.Blob)
+	if _, hasMember := grants.memberKeys.Load(string(request.MemberKey)); hasMember && (hasBlob || request.Blob.IsZero()) {
+		return index, nil
+	}
+	type answer struct {
+		index   shard.ChunkIndex
+		refusal error
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	first, err := client.FetchHedged(ctx, &c.grantHedger, c.coordinators.listNearestFirst(), func(ctx context.Context, address string) (answer, error) {
+		index, err := client.CallServer[shard.ChunkIndex](ctx, c.config.Client, address, shard.RouteGrant, request)
+		if protocol.IsConclusive(err) {
+			return answer{index, err}, nil
+		}
+		return answer{}, err
+	})
+	if err != nil {
+		return index, protocol.NewRefusal(protocol.CodeUnavailable, "no coordinator has granted the download: %v", err)
+	}
+	if first.refusal == nil {
+		if grants.memberKeys.Store(string(request.MemberKey), nil); !request.Blob.IsZero() {
+			grants.blobs.Add(request.Blob, first.index)
+		}
+	}
+	return first.index, first.refusal
+}
+
+// handleRefusals answers with the refusal that serve returns.
+func handleRefusals(serve func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if err := serve(writer, request); err != nil {
+			refusal := protocol.ConvertToRefusal(err)
+			writer.Header().Set("Content-Type", "application/json")
+			writer.WriteHeader(refusal.Code.GetHTTPStatus())
+			_ = json.NewEncoder(writer).Encode(refusal) // The client continues with another server in any case.
+		}
+	}
+}
+
+// serveMember serves protocol.RouteCacheIndex and protocol.RouteCacheBlob. The caller admits only member keys.
+func (c *downloadCache) serveMember(writer http.ResponseWriter, request *http.Request) (err error) {
+	grant := shard.GrantRequest{MemberKey: request.TLS.PeerCertificates[0].PublicKey.(ed25519.PublicKey)}
+	defer c.addRequests(string(grant.MemberKey), -1)
+	if c.addRequests(string(grant.MemberKey), 1) > memberRequestLimit {
 		return protocol.NewRefusal(protocol.CodeUnavailable, "this member already has %d requests in progress", memberRequestLimit)
 	}
-	index, err := c.origin.GetCacheIndex(request.Context(), memberKey)
+	if name := request.PathValue("digest"); name != "" {
+		if grant.Blob, err = digest.ParseHex(name); err != nil {
+			return protocol.NewRefusal(protocol.CodeMalformed, "%v", err)
+		}
+	}
+	index, err := c.getGrant(request.Context(), grant)
 	if err != nil {
 		return err
 	}
-	if request.Pattern == string(protocol.RouteCacheIndex) {
-		return json.NewEncoder(writer).Encode(index)
-	}
-	reference, err := protocol.FindCachedBlob(index, request.PathValue("digest"))
-	if err != nil {
+	if err := http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(baseTransferTimeout + time.Duration(index.Size/minimumBytesPerSecond)*time.Second)); err != nil {
 		return err
 	}
-	if err := http.NewResponseController(writer).SetWriteDeadline(getTransferDeadline(reference)); err != nil {
-		return err
+	if grant.Blob.IsZero() {
+		blobs := []protocol.BlobReference{}
+		for _, index := range c.grants.Load().blobs.Values() {
+			blobs = append(blobs, index.BlobReference)
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		return json.NewEncoder(writer).Encode(blobs)
 	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
-	http.ServeContent(writer, request, "", time.Time{}, io.NewSectionReader(c.getBlob(reference), 0, reference.Size))
+	http.ServeContent(writer, request, "", time.Time{}, c.openBlob(index))
+	return nil
+}
+
+// serveChunk serves shard.RouteChunk. The caller admits only aggregators.
+func (c *downloadCache) serveChunk(writer http.ResponseWriter, request *http.Request) error {
+	id, err := shard.ParseChunkID(request)
+	if err != nil {
+		return err
+	}
+	content, err := c.readOwnedChunk(id)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
+	_, _ = writer.Write(content) // A cache that stops reading has the chunk from elsewhere.
 	return nil
 }
 
@@ -84,39 +170,4 @@ func (c *downloadCache) addRequests(memberKey string, count int) int {
 		delete(c.requestCounts, memberKey)
 	}
 	return c.requestCounts[memberKey]
-}
-
-// getBlob starts to fetch a blob that is not cached. The fetch outlives the request, because other members share it.
-func (c *downloadCache) getBlob(reference protocol.BlobReference) *cachedBlob {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	blob, found := c.blobs.Get(reference)
-	if found {
-		return blob
-	}
-	blob = newCachedBlob(reference.Size)
-	c.blobs.Add(reference, blob)
-	go func() {
-		if err := c.fetchBlob(reference, blob); err != nil {
-			c.blobs.Remove(reference)
-			blob.setFailure(err)
-		}
-	}()
-	return blob
-}
-
-func (c *downloadCache) fetchBlob(reference protocol.BlobReference, destination io.Writer) error {
-	ctx, cancel := context.WithDeadline(context.Background(), getTransferDeadline(reference))
-	defer cancel()
-	source, err := c.origin.OpenCacheBlob(ctx, reference)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	_, err = io.CopyN(destination, source, reference.Size)
-	return err
-}
-
-func getTransferDeadline(reference protocol.BlobReference) time.Time {
-	return time.Now().Add(baseTransferTimeout + time.Duration(reference.Size/minimumBytesPerSecond)*time.Second)
 }

@@ -1,10 +1,10 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/json"
-	"io"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -16,96 +16,98 @@ import (
 
 const (
 	heartbeatTimeout = 5 * time.Second
-	// retentionPeriod is how long a coordinator that no reply lists still gets heartbeats.
+	// heartbeatRetryInterval follows a failed heartbeat.
+	heartbeatRetryInterval = 200 * time.Millisecond
+	// retentionPeriod is how long a coordinator that no reply lists still gets heartbeats. Replicas can disagree about the
+	// membership for a moment.
 	retentionPeriod = 10 * time.Minute
-	// busyHeartbeatInterval applies after a failure, and while a request is in progress, when the leader must tell a busy
-	// aggregator from a paused one.
-	busyHeartbeatInterval = 200 * time.Millisecond
 )
+
+// coordinatorSet holds the coordinators that get heartbeats, by address.
+type coordinatorSet struct {
+	mutex   sync.Mutex
+	records map[string]coordinatorRecord
+}
+
+type coordinatorRecord struct {
+	listingTime time.Time
+	// roundTrip is that of the last heartbeat, or heartbeatTimeout if it failed.
+	roundTrip time.Duration
+}
+
+// recordListing returns those of addresses that are new.
+func (s *coordinatorSet) recordListing(addresses []string) (added []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, address := range addresses {
+		record, isKnown := s.records[address]
+		if !isKnown {
+			added, record.roundTrip = append(added, address), heartbeatTimeout
+		}
+		record.listingTime = time.Now()
+		s.records[address] = record
+	}
+	return added
+}
+
+// recordHeartbeat reports whether address needs further heartbeats.
+func (s *coordinatorSet) recordHeartbeat(address string, roundTrip time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	listingTime := s.records[address].listingTime
+	if time.Since(listingTime) > retentionPeriod {
+		delete(s.records, address)
+		return false
+	}
+	s.records[address] = coordinatorRecord{listingTime, roundTrip}
+	return true
+}
+
+func (s *coordinatorSet) listNearestFirst() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.SortedFunc(maps.Keys(s.records), func(left, right string) int {
+		return cmp.Compare(s.records[left].roundTrip, s.records[right].roundTrip)
+	})
+}
 
 // RunHeartbeats sends heartbeats to every coordinator until ctx ends, and then returns nil. Each coordinator
 // has its own goroutine, so one that does not answer delays no heartbeat to the others.
 func (s *Server) RunHeartbeats(ctx context.Context) error {
-	message, err := json.Marshal(shard.Heartbeat{Address: s.config.Address, Instance: rand.Text()})
-	if err != nil {
-		return err
-	}
+	message := shard.Heartbeat{Address: s.config.Address, Instance: rand.Text(), LinkMbit: s.config.LinkMbit}
 	var senders sync.WaitGroup
-	defer senders.Wait()
-	replies := make(chan shard.HeartbeatReply)
-	cancels := map[string]context.CancelFunc{}
-	// Replicas can disagree about the membership for a moment, so an address is dropped only
-	// after no reply has listed it for a while.
-	lastListed := map[string]time.Time{}
-	var reply shard.HeartbeatReply
-	for {
-		for _, address := range slices.Concat(s.config.Coordinators, reply.Coordinators) {
-			lastListed[address] = time.Now()
-			if cancels[address] == nil {
-				senderContext, cancel := context.WithCancel(ctx)
-				cancels[address] = cancel
-				senders.Go(func() { s.sendHeartbeats(senderContext, address, message, replies) })
-			}
-		}
-		for address, cancel := range cancels {
-			if time.Since(lastListed[address]) > retentionPeriod {
-				cancel()
-				delete(cancels, address)
-				delete(lastListed, address)
-			}
-		}
-		select {
-		case reply = <-replies:
-			s.origin.SetCoordinators(reply.Coordinators)
-		case <-ctx.Done():
-			return nil
+	var addCoordinators func(addresses []string)
+	addCoordinators = func(addresses []string) {
+		for _, address := range s.coordinators.recordListing(slices.Concat(s.config.Coordinators, addresses)) {
+			senders.Go(func() { s.sendHeartbeats(ctx, address, message, addCoordinators) })
 		}
 	}
+	addCoordinators(nil)
+	senders.Wait()
+	return nil
 }
 
-func (s *Server) sendHeartbeats(ctx context.Context, address string, message []byte, replies chan<- shard.HeartbeatReply) {
-	for failing := false; ; {
-		reply, err := s.sendHeartbeat(ctx, address, message)
-		if err != nil && !failing && ctx.Err() == nil {
+func (s *Server) sendHeartbeats(ctx context.Context, address string, message shard.Heartbeat, addCoordinators func([]string)) {
+	for wasFailing := false; ctx.Err() == nil; {
+		startTime := time.Now()
+		requestContext, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+		reply, err := client.CallServer[shard.HeartbeatReply](requestContext, s.config.Client, address, shard.RouteHeartbeat, message)
+		cancel()
+		roundTrip, delay := heartbeatTimeout, heartbeatRetryInterval
+		if err == nil {
+			roundTrip, delay = time.Since(startTime)-reply.HeldDuration, 0
+			if reply.CacheState == message.CacheState { // A coordinator of release 0.5.0 answers at once.
+				delay = shard.HeartbeatInterval - time.Since(startTime)
+			}
+			s.cache.applyReply(message.CacheState, reply)
+			message.CacheState = reply.CacheState
+		} else if !wasFailing && ctx.Err() == nil {
 			s.config.Logger.Warn("coordinator does not accept heartbeats", "coordinator", address, "error", err)
 		}
-		interval := busyHeartbeatInterval
-		if failing = err != nil; !failing {
-			interval = shard.HeartbeatInterval
-		}
-		select {
-		case replies <- reply:
-		case <-ctx.Done():
-		}
-		select {
-		case <-time.After(interval):
-		case <-s.heartbeatSignal.GetChannel():
-		case <-ctx.Done():
+		wasFailing = err != nil
+		if addCoordinators(reply.Coordinators); !s.coordinators.recordHeartbeat(address, roundTrip) {
 			return
 		}
-	}
-}
-
-func (s *Server) sendHeartbeat(ctx context.Context, address string, message []byte) (shard.HeartbeatReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
-	defer cancel()
-	response, err := client.PostMergeRequest(ctx, s.config.Client, address, shard.HeartbeatPath, [][]byte{message})
-	if err != nil {
-		return shard.HeartbeatReply{}, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, shard.MaximumControlSize))
-	if err != nil {
-		return shard.HeartbeatReply{}, err
-	}
-	var reply shard.HeartbeatReply
-	err = json.Unmarshal(body, &reply)
-	return reply, err
-}
-
-// sendBusyHeartbeats makes every sender send a heartbeat each busyHeartbeatInterval until ctx ends.
-func (s *Server) sendBusyHeartbeats(ctx context.Context) {
-	for wait.SleepForDuration(ctx, busyHeartbeatInterval) {
-		s.heartbeatSignal.NotifySubscribers()
+		wait.SleepForDuration(ctx, delay)
 	}
 }

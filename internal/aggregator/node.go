@@ -27,23 +27,22 @@ const leasePollInterval = 10 * time.Millisecond
 
 // RunService serves one aggregator until ctx ends.
 func RunService(ctx context.Context, node config.Node, credentials *identity.Credentials, logger *slog.Logger) error {
+	newClient := func(role identity.Role) *http.Client {
+		return credentials.EnforceRevocations(client.NewHTTPClient(credentials.GetClientTLSForRole(role), client.TransportOptions{Proxy: node.Proxy}))
+	}
 	server := NewServer(ServerConfig{
 		Address: node.Address, Coordinators: node.ListCoordinators(), Logger: logger,
-		Client: credentials.EnforceRevocations(client.NewHTTPClient(credentials.GetClientTLSForRole(identity.RoleCoordinator), client.TransportOptions{Proxy: node.Proxy})),
+		Client: newClient(identity.RoleCoordinator), PeerClient: newClient(identity.RoleAggregator), LinkMbit: node.LinkMbit,
 	})
-	cache, err := newDownloadCache(credentials, server.origin)
-	if err != nil {
-		return err
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.RunHeartbeats(ctx) })
 	group.Go(func() error {
-		return httpserver.ServeNode(ctx, node.Listen, credentials, newHandler(credentials, server, cache), logger)
+		return httpserver.ServeNode(ctx, node.Listen, credentials, newHandler(credentials, server), logger)
 	})
 	return group.Wait()
 }
 
-func newHandler(credentials *identity.Credentials, server *Server, cache http.Handler) http.Handler {
+func newHandler(credentials *identity.Credentials, server *Server) http.Handler {
 	restrict := func(handler http.Handler, roles ...identity.Role) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if role := credentials.IdentifyPeer(request.TLS).Role; !slices.Contains(roles, role) {
@@ -64,7 +63,8 @@ func newHandler(credentials *identity.Credentials, server *Server, cache http.Ha
 	sizes := prometheus.NewSummaryVec(prometheus.SummaryOpts{
 		Namespace: monitoring.Namespace, Name: "cache_response_bytes", Help: "Size of the download cache's responses to members, by HTTP status.",
 	}, []string{"code"})
-	cache = requireLease(hasLease, cache)
+	cache := requireLease(hasLease, handleRefusals(server.cache.serveMember))
+	mux.Handle(string(shard.RouteChunk), requireLease(hasLease, restrict(handleRefusals(server.cache.serveChunk), identity.RoleAggregator)))
 	mux.Handle(string(protocol.RouteCacheIndex), restrict(cache, identity.RoleMember))
 	mux.Handle(string(protocol.RouteCacheBlob), restrict(promhttp.InstrumentHandlerResponseSize(sizes, cache), identity.RoleMember))
 
@@ -81,7 +81,7 @@ func newHandler(credentials *identity.Credentials, server *Server, cache http.Ha
 func requireLease(hasLease func() bool, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		for start := time.Now(); !hasLease(); time.Sleep(leasePollInterval) {
-			if time.Since(start) >= shard.HeartbeatInterval {
+			if time.Since(start) >= 2*shard.HeartbeatInterval {
 				http.Error(writer, fmt.Sprintf("no majority of the coordinators has answered this aggregator in the last %s", identity.LeaseDuration), http.StatusServiceUnavailable)
 				return
 			}

@@ -2,7 +2,6 @@ package aggregator
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,10 +10,8 @@ import (
 	"strconv"
 	"sync"
 
-	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/shard"
-	"sparsemerge/internal/platform/wait"
 )
 
 // ServerConfig configures one aggregator process.
@@ -23,17 +20,18 @@ type ServerConfig struct {
 	Address string
 	// Coordinators are the initial coordinator addresses; heartbeat replies add the current ones.
 	Coordinators []string
-	Client       *http.Client
-	Logger       *slog.Logger
+	// Client reaches the coordinators, and PeerClient the other aggregators.
+	Client, PeerClient *http.Client
+	// LinkMbit is the capacity that the cache announces.
+	LinkMbit float64
+	Logger   *slog.Logger
 }
 
 // Server merges the shards that coordinators send to it.
 type Server struct {
-	config ServerConfig
-	// origin reaches the coordinators that the last heartbeat reply listed.
-	origin *client.Client
-	// heartbeatSignal requests a heartbeat at once.
-	heartbeatSignal wait.Broadcaster
+	config       ServerConfig
+	coordinators *coordinatorSet
+	cache        *downloadCache
 
 	mutex sync.Mutex
 	// sessions holds the idle sessions, least recently used first. A request takes its session out.
@@ -47,8 +45,8 @@ type serverSession struct {
 
 // NewServer returns a server. The caller serves NewHandler and calls RunHeartbeats.
 func NewServer(config ServerConfig) *Server {
-	origin := client.NewClient(client.Config{HTTP: config.Client, Coordinators: config.Coordinators, AttemptLimit: len(config.Coordinators)})
-	return &Server{config: config, origin: origin}
+	coordinators := &coordinatorSet{records: map[string]coordinatorRecord{}}
+	return &Server{config: config, coordinators: coordinators, cache: newDownloadCache(config, coordinators)}
 }
 
 // NewHandler serves shard.UpdatesPath and shard.SumsPath. The caller admits only coordinators.
@@ -61,9 +59,6 @@ func (s *Server) NewHandler() http.Handler {
 
 func (s *Server) handleSession(handle func(http.ResponseWriter, *http.Request, serverSession) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		ctx, cancel := context.WithCancel(request.Context())
-		defer cancel()
-		go s.sendBusyHeartbeats(ctx)
 		session, err := s.takeSession(request)
 		if err == nil {
 			err = handle(writer, request, session)

@@ -2,11 +2,9 @@ package aggregator
 
 import (
 	"bytes"
-	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -97,43 +95,10 @@ func TestServerOmitsEmptyPartitionsOnlyOnRequest(t *testing.T) {
 }
 
 // handlerTransport serves requests without a socket, so that it works under a fake clock.
-type handlerTransport struct{ http.HandlerFunc }
-
-func (t handlerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	recorder := httptest.NewRecorder()
-	t.ServeHTTP(recorder, request)
-	return recorder.Result(), nil
-}
-
-func TestHeartbeatsAreFrequentOnlyDuringARequest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var heartbeatCount atomic.Int64
-		server := newTestServer()
-		server.config.Coordinators = []string{"coordinator:1"}
-		server.config.Client = &http.Client{Transport: handlerTransport{func(writer http.ResponseWriter, _ *http.Request) {
-			heartbeatCount.Add(1)
-			_, _ = io.WriteString(writer, "{}")
-		}}}
-		go func() { _ = server.RunHeartbeats(t.Context()) }()
-		countHeartbeats := func() int64 {
-			time.Sleep(busyHeartbeatInterval / 2)
-			heartbeatCount.Store(0)
-			time.Sleep(10 * shard.HeartbeatInterval)
-			return heartbeatCount.Load()
-		}
-		require.EqualValues(t, 10, countHeartbeats())
-		body, bodyWriter := io.Pipe()
-		go server.NewHandler().ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, formatTarget(shard.UpdatesPath, "a", shard.Range{End: 1}, 0), body))
-		require.GreaterOrEqual(t, countHeartbeats(), int64(10*shard.HeartbeatInterval/busyHeartbeatInterval))
-		require.NoError(t, bodyWriter.Close())
-		require.EqualValues(t, 10, countHeartbeats())
-	})
-}
-
-func TestRequestWaitsOneHeartbeatIntervalForLease(t *testing.T) {
+func TestRequestWaitsOneSecondForLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for leaseDelay, expectedStatus := range map[time.Duration]int{
-			0: http.StatusOK, shard.HeartbeatInterval / 2: http.StatusOK, 2 * shard.HeartbeatInterval: http.StatusServiceUnavailable,
+			0: http.StatusOK, time.Second / 2: http.StatusOK, 2 * time.Second: http.StatusServiceUnavailable,
 		} {
 			start := time.Now()
 			handler := requireLease(func() bool { return time.Since(start) >= leaseDelay }, newTestServer().NewHandler())

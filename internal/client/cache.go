@@ -2,10 +2,8 @@ package client
 
 import (
 	"context"
-	"crypto/ed25519"
-	"fmt"
-	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,98 +11,120 @@ import (
 )
 
 const (
-	// cacheStallTimeout exceeds initialStallTimeout, after which a cache leaves a silent coordinator.
-	cacheStallTimeout = 3 * time.Second
+	// cacheStallTimeout applies to the first cache of a download, and doubles with each further one.
+	cacheStallTimeout = time.Second
+	// firstProbeTimeout is how long after the start of a cache's first probe a download waits for its result. Without that
+	// wait, a new member's largest downloads would come from a coordinator.
+	firstProbeTimeout = 1500 * time.Millisecond
 	// The interval between probes of a cache doubles with each failure since its last complete download.
 	initialProbeInterval = 5 * time.Second
 	maximumProbeInterval = 10 * time.Minute
 )
 
-// GetCacheIndex returns the blobs that the member with the given key may download from a cache.
-func (c *Client) GetCacheIndex(ctx context.Context, memberKey ed25519.PublicKey) ([]protocol.BlobReference, error) {
-	message := newRequest(protocol.RouteCacheIndex)
-	message.path += fmt.Sprintf("?%s=%x", protocol.QueryMemberKey, memberKey)
-	return callJSON[[]protocol.BlobReference](ctx, c, message, nil)
-}
-
-// OpenCacheBlob streams a blob of the cache index from a coordinator. The last Read fails if the digest differs.
-func (c *Client) OpenCacheBlob(ctx context.Context, blob protocol.BlobReference) (io.ReadCloser, error) {
-	return c.openDownload(ctx, newRequest(protocol.RouteCacheBlob, blob.Digest), blob)
-}
-
-// cacheSelection is the aggregator from which a member downloads. A download uses it only after a probe in the
-// background has succeeded, so an unreachable aggregator delays nothing.
+// cacheSelection holds the aggregators from which a member downloads. A download uses one only after a probe in the
+// background has succeeded, so a firewall that blocks them costs firstProbeTimeout once.
 type cacheSelection struct {
 	mutex sync.Mutex
-	// assignedAddress is "" for a member that is assigned to the coordinators. probedAddress is that of the last successful probe.
-	assignedAddress, probedAddress string
-	probeTime                      time.Time
-	probeInterval                  time.Duration
+	// addresses are those of the last view, in the order of preference.
+	addresses []string
+	states    map[string]*cacheState
 }
 
-// selectCache spreads the members evenly over the caches and the coordinators of view, and starts a probe if one is due.
+type cacheState struct {
+	isUsable      bool
+	probeTime     time.Time
+	probeInterval time.Duration
+	// firstProbe ends with the first probe, or after firstProbeTimeout.
+	firstProbe    context.Context
+	endFirstProbe context.CancelFunc
+}
+
+// selectCache adopts the caches of view, and starts the probes that are due.
 func (c *Client) selectCache(ctx context.Context, view protocol.View) {
+	if c.config.CacheHTTP == nil {
+		return
+	}
 	selection := &c.cache
 	selection.mutex.Lock()
 	defer selection.mutex.Unlock()
-	selection.assignedAddress = ""
-	index := int(view.Member.ID) % max(1, len(view.Caches)+len(view.Coordinators))
-	if c.config.CacheHTTP == nil || index >= len(view.Caches) {
-		return
+	if selection.addresses = view.Caches; selection.states == nil {
+		selection.states = map[string]*cacheState{}
 	}
-	address := view.Caches[index]
-	if selection.assignedAddress = address; address == selection.probedAddress || time.Since(selection.probeTime) < selection.probeInterval {
-		return
-	}
-	selection.probeTime, selection.probeInterval = time.Now(), min(max(2*selection.probeInterval, initialProbeInterval), maximumProbeInterval)
-	go func() {
-		probe := newRequest(protocol.RouteCacheIndex)
-		probe.isForCache = true
-		if err := c.callReplica(context.WithoutCancel(ctx), address, streamStallTimeout, probe, func([]byte) error { return nil }); err != nil {
-			slog.Debug("the download cache is not usable", "address", address, "error", err)
-			return
+	for _, address := range view.Caches {
+		state := selection.states[address]
+		if state == nil {
+			state = new(cacheState)
+			state.firstProbe, state.endFirstProbe = context.WithTimeout(context.Background(), firstProbeTimeout)
+			selection.states[address] = state
 		}
-		selection.mutex.Lock()
-		defer selection.mutex.Unlock()
-		selection.probedAddress = address
-	}()
-}
-
-// getAddress returns "" if downloads must use the coordinators.
-func (s *cacheSelection) getAddress() string {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.probedAddress != s.assignedAddress {
-		return ""
+		if !state.isUsable && time.Since(state.probeTime) >= state.probeInterval {
+			state.probeTime, state.probeInterval = time.Now(), min(max(2*state.probeInterval, initialProbeInterval), maximumProbeInterval)
+			go c.probeCache(context.WithoutCancel(ctx), address, state)
+		}
 	}
-	return s.probedAddress
 }
 
-func (s *cacheSelection) recordDownload(isComplete bool) {
+func (c *Client) probeCache(ctx context.Context, address string, state *cacheState) {
+	defer state.endFirstProbe()
+	probe := newRequest(protocol.RouteCacheIndex)
+	probe.isForCache = true
+	if err := c.callReplica(ctx, address, streamStallTimeout, probe, func([]byte) error { return nil }); err != nil {
+		slog.Debug("the download cache is not usable", "address", address, "error", err)
+		return
+	}
+	c.cache.mutex.Lock()
+	defer c.cache.mutex.Unlock()
+	state.isUsable = true
+}
+
+func (s *cacheSelection) listAddresses() []string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if isComplete {
-		s.probeInterval = initialProbeInterval
+	return slices.Clone(s.addresses)
+}
+
+// waitForProbe reports whether the cache at address, which a view has listed, is usable.
+func (s *cacheSelection) waitForProbe(address string) bool {
+	s.mutex.Lock()
+	state := s.states[address]
+	s.mutex.Unlock()
+	<-state.firstProbe.Done()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return state.isUsable
+}
+
+func (s *cacheSelection) recordDownload(address string, isComplete bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if state := s.states[address]; isComplete {
+		state.probeInterval = initialProbeInterval
 	} else {
-		s.probedAddress, s.probeTime = "", time.Now()
+		state.isUsable, state.probeTime = false, time.Now()
 	}
 }
 
-// openFromCache reports whether the member's cache has begun to answer the download. No refusal of a cache is conclusive.
+// openFromCache reports whether one of the download's remaining caches has begun to answer. No refusal of a cache is conclusive.
 func (d *download) openFromCache() bool {
-	address := d.client.cache.getAddress()
-	if address == "" || d.client.speeds.isSlow(address) {
-		return false
-	}
 	message := newRequest(protocol.RouteCacheBlob, d.expected.Digest)
 	message.offset, message.isDownload, message.isForCache = d.message.offset, true, true
-	startTime := time.Now()
-	body, err := d.client.sendRequest(d.ctx, address, cacheStallTimeout+d.client.config.ExtraStallTime, message)
-	if protocol.GetCode(err) == protocol.CodeGone { // A member that is behind waits for this refusal before each delta.
-		d.client.recordTransfer(transferPath{address: address, isHeaderDelay: true}, transfer{duration: max(0, time.Since(startTime)-roundTripAllowance)})
-	} else if err != nil {
-		d.client.cache.recordDownload(false)
+	for len(d.caches) > 0 && d.ctx.Err() == nil {
+		address := d.caches[0]
+		if d.caches = d.caches[1:]; !d.client.cache.waitForProbe(address) || d.client.speeds.isSlow(address) {
+			continue
+		}
+		startTime := time.Now()
+		body, err := d.client.sendRequest(d.ctx, address, cacheStallTimeout<<d.cacheAttemptCount+d.client.config.ExtraStallTime, message)
+		if d.cacheAttemptCount++; err == nil {
+			d.address, d.body, d.isFromCache = address, body, true
+			return true
+		}
+		if protocol.GetCode(err) == protocol.CodeGone { // The other caches would ask the same coordinators.
+			d.caches = nil
+			d.client.recordTransfer(transferPath{address: address, isHeaderDelay: true}, transfer{duration: max(0, time.Since(startTime)-roundTripAllowance)})
+		} else if d.ctx.Err() == nil {
+			d.client.cache.recordDownload(address, false)
+		}
 	}
-	d.address, d.body, d.isFromCache = address, body, err == nil
-	return d.isFromCache
+	return false
 }

@@ -21,10 +21,10 @@ import (
 )
 
 // startWithCache returns a member that is assigned to a cache, and has read a view from a coordinator that serves content.
-func startWithCache(t *testing.T, content []byte, cacheAddress string, cacheHTTP *http.Client) *client.Client {
+func startWithCache(t *testing.T, content []byte, cacheHTTP *http.Client, cacheAddresses ...string) *client.Client {
 	coordinator := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == protocol.RouteView.FormatPath() {
-			_ = json.NewEncoder(writer).Encode(protocol.View{Caches: []string{cacheAddress}})
+			_ = json.NewEncoder(writer).Encode(protocol.View{Caches: cacheAddresses})
 		} else {
 			http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
 		}
@@ -71,7 +71,7 @@ func TestFaultyCacheCostsOneRetry(t *testing.T) {
 				}
 			}))
 			defer cache.Close()
-			member := startWithCache(t, content, cache.Listener.Addr().String(), cache.Client())
+			member := startWithCache(t, content, cache.Client(), cache.Listener.Addr().String())
 			for startTime := time.Now(); requestCount.Load() == 0; {
 				actual, err := readDelta(t, member, manifest, fault.readSize)
 				require.Equal(t, fault.losesAttempt && requestCount.Load() > 0, err != nil || !bytes.HasPrefix(content, actual), err)
@@ -88,13 +88,13 @@ func TestFaultyCacheCostsOneRetry(t *testing.T) {
 func TestDownloadsDoNotWaitForCacheBehindFirewall(t *testing.T) {
 	content, manifest := createDelta()
 	dials := make(chan struct{}, 100)
-	member := startWithCache(t, content, "cache.invalid:1", client.NewHTTPClient(nil, client.TransportOptions{
+	member := startWithCache(t, content, client.NewHTTPClient(nil, client.TransportOptions{
 		DialContext: func(context.Context, string, string) (net.Conn, error) {
 			dials <- struct{}{}
 			<-t.Context().Done()
 			return nil, t.Context().Err()
 		},
-	}))
+	}), "cache.invalid:1")
 	<-dials
 	for range 10 {
 		_, viewError := member.GetView(t.Context(), "")
@@ -102,4 +102,31 @@ func TestDownloadsDoNotWaitForCacheBehindFirewall(t *testing.T) {
 		require.NoError(t, errors.Join(viewError, err))
 	}
 	require.Empty(t, dials, "only the probe may connect to the cache")
+}
+
+func TestDownloadResumesOnTheNextCache(t *testing.T) {
+	t.Parallel()
+	content, manifest := createDelta()
+	stalling := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != protocol.RouteCacheIndex.FormatPath() {
+			_, _ = writer.Write(content[:100_000])
+			_ = http.NewResponseController(writer).Flush()
+			<-request.Context().Done()
+		}
+	}))
+	defer stalling.Close()
+	ranges := make(chan string, 1)
+	working := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != protocol.RouteCacheIndex.FormatPath() {
+			ranges <- request.Header.Get("Range")
+			http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
+		}
+	}))
+	defer working.Close()
+	// The coordinator has wrong content, and the download starts before the probes have ended.
+	member := startWithCache(t, nil, working.Client(), stalling.Listener.Addr().String(), working.Listener.Addr().String())
+	actual, err := readDelta(t, member, manifest, len(content))
+	require.NoError(t, err)
+	require.Equal(t, content, actual)
+	require.Equal(t, "bytes=100000-", <-ranges)
 }

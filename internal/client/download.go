@@ -18,8 +18,8 @@ const unknownSize = -1
 
 var errWrongDigest = errors.New("wrong content")
 
-// download reads immutable content. It starts at the member's cache, resumes at its offset on any replica after a failure,
-// and fails at the end if the bytes do not have the expected digest.
+// download reads immutable content. After a failure it resumes at its offset, first on the member's caches and then on
+// any replica. It fails at the end if the bytes do not have the expected digest.
 type download struct {
 	ctx      context.Context
 	client   *Client
@@ -31,10 +31,13 @@ type download struct {
 	result   error
 	// isFromCache is true while body is the response of a cache.
 	isFromCache bool
+	// caches are the addresses that the download has not tried yet.
+	caches            []string
+	cacheAttemptCount int
 }
 
 func (c *Client) openDownload(ctx context.Context, message request, expected protocol.BlobReference) (io.ReadCloser, error) {
-	reader := &download{ctx: ctx, client: c, message: message, expected: expected, hash: sha256.New()}
+	reader := &download{ctx: ctx, client: c, message: message, expected: expected, hash: sha256.New(), caches: c.cache.listAddresses()}
 	if reader.openFromCache() {
 		return reader, nil
 	}
@@ -55,7 +58,7 @@ func (d *download) Read(buffer []byte) (count int, err error) {
 	if d.result != nil || len(buffer) == 0 {
 		return 0, d.result
 	}
-	if d.body != nil {
+	for count == 0 && d.result == nil && (d.body != nil || d.openFromCache()) {
 		if count, err = d.readBody(buffer); err != nil && d.ctx.Err() == nil {
 			d.client.reportFailure(d.address, err)
 		}
@@ -106,8 +109,8 @@ func (d *download) Close() error {
 	if d.body == nil {
 		return nil
 	}
-	if d.isFromCache { // A caller that cannot decode the bytes closes the download before their digest is known.
-		d.client.cache.recordDownload(errors.Is(d.result, io.EOF))
+	if d.isFromCache && d.ctx.Err() == nil { // A caller that cannot decode the bytes closes the download before their digest is known.
+		d.client.cache.recordDownload(d.address, errors.Is(d.result, io.EOF))
 	}
 	body := d.body
 	d.body, d.isFromCache = nil, false

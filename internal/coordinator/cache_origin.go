@@ -1,46 +1,237 @@
 package coordinator
 
 import (
-	"encoding/hex"
+	"context"
+	"io"
+	"net/http"
 	"slices"
+	"sync"
+	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"sparsemerge/internal/coordinator/mergepool"
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/parallel"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/wait"
+	"sparsemerge/internal/replica"
 )
 
-// listCaches returns the addresses of the aggregators from which members may download.
-func (c *coordinator) listCaches() (addresses []string) {
-	for _, health := range c.pool.ListAggregators() {
-		if health.Healthy {
-			addresses = append(addresses, health.Address)
+const (
+	chunkIndexCacheSize = 64
+	// revocationPollInterval is the period at which a revocation checks the caches' acknowledgements.
+	revocationPollInterval = 10 * time.Millisecond
+)
+
+// listDownloads returns the blobs of run that members may download, and so caches may serve.
+func listDownloads(run *round.Run) []digest.Digest {
+	blobs := []digest.Digest{run.CoordinateMap}
+	for _, references := range []map[uint32]protocol.BlobReference{run.Retained.Deltas, run.Retained.Checkpoints} {
+		for _, reference := range references {
+			blobs = append(blobs, reference.Digest)
 		}
 	}
-	return addresses
+	return blobs
 }
 
-// listCacheableBlobs returns what all members download at about the same time. Anything else would only evict it.
-func (c *coordinator) listCacheableBlobs() (blobs []protocol.BlobReference) {
-	c.machine.readState(func(state *round.State) {
+// getNewestDownload returns the blob that every cache fetches as soon as it is published, or a zero digest.
+func getNewestDownload(run *round.Run) digest.Digest {
+	return run.Retained.Deltas[run.GetVersion()].Digest
+}
+
+func invalidatesMemberKey(command *round.Command) bool {
+	return command.RotateKey != nil || command.Restore != nil || (command.ChangeMember != nil && command.ChangeMember.Action == protocol.ActionRevoke) ||
+		(command.Invite != nil && slices.ContainsFunc(command.Invite.Invitations, func(request protocol.InvitationRequest) bool { return request.Reinvite }))
+}
+
+// cacheOrigin tells the aggregators' caches what to serve to whom, and sends them the bytes.
+type cacheOrigin struct {
+	machine *machine
+	node    *replica.Node
+	pool    *mergepool.Pool
+	// indices holds functions that compute a blob's index once.
+	indices *lru.Cache[digest.Digest, func() (shard.ChunkIndex, error)]
+}
+
+func newCacheOrigin(machine *machine, node *replica.Node, pool *mergepool.Pool) (*cacheOrigin, error) {
+	indices, err := lru.New[digest.Digest, func() (shard.ChunkIndex, error)](chunkIndexCacheSize)
+	return &cacheOrigin{machine: machine, node: node, pool: pool, indices: indices}, err
+}
+
+// assignCaches returns view.Caches. The coordinators offer half of their links, if the caches cannot serve every member at the
+// speed that the rounds are planned for.
+func (o *cacheOrigin) assignCaches(view protocol.View, linkMbit float64) []string {
+	var memberCount int
+	o.machine.readState(func(state *round.State) { memberCount = len(state.Members) })
+	return mergepool.AssignCaches(o.pool.ListCaches(), view.Member.ID, float64(memberCount)*view.SlowestLinkMbit, float64(len(view.Coordinators))*linkMbit/2)
+}
+
+func (o *cacheOrigin) getCacheState() (current shard.CacheState) {
+	o.machine.readState(func(state *round.State) {
+		current.KeyRevision = o.machine.keyRevision
 		if run := state.GetLastRun(); run != nil && run.Ending != protocol.RunRestored {
-			coordinateMap := protocol.BlobReference{Digest: run.CoordinateMap, Size: c.node.GetStore().GetSize(run.CoordinateMap)}
-			blobs = append(blobs, run.Retained.Deltas[run.GetVersion()], run.Retained.Deltas[run.GetVersion()-1], coordinateMap)
+			current.NewestBlob = getNewestDownload(run)
 		}
 	})
-	return slices.DeleteFunc(blobs, func(blob protocol.BlobReference) bool { return blob.Size == 0 })
+	return current
 }
 
-// handleCacheIndex authorizes one request of a member to an aggregator.
-func (c *coordinator) handleCacheIndex(call *apiCall) (_ any, err error) {
-	if call.peer.MemberKey, err = hex.DecodeString(call.request.URL.Query().Get(protocol.QueryMemberKey)); err != nil {
-		return nil, protocol.NewRefusal(protocol.CodeMalformed, "%s: %v", protocol.QueryMemberKey, err)
+func (o *cacheOrigin) checkDownload(name digest.Digest) (err error) {
+	o.machine.readState(func(state *round.State) {
+		if name.IsZero() || !slices.ContainsFunc(state.Runs, func(run *round.Run) bool {
+			return run.Ending != protocol.RunRestored && slices.Contains(listDownloads(run), name)
+		}) {
+			err = protocol.NewRefusal(protocol.CodeGone, "blob %s is not a retained download; ask a coordinator", name)
+		}
+	})
+	return err
+}
+
+func (o *cacheOrigin) getChunkIndex(name digest.Digest) (shard.ChunkIndex, error) {
+	loadIndex := sync.OnceValues(func() (shard.ChunkIndex, error) { return o.computeChunkIndex(name) })
+	if earlier, isCached, _ := o.indices.PeekOrAdd(name, loadIndex); isCached {
+		loadIndex = earlier
 	}
-	return c.listCacheableBlobs(), c.authenticateMember(call)
+	index, err := loadIndex()
+	if err != nil {
+		o.indices.Remove(name)
+	}
+	return index, err
 }
 
-func (c *coordinator) handleCacheBlob(call *apiCall) (any, error) {
-	blob, err := protocol.FindCachedBlob(c.listCacheableBlobs(), call.request.PathValue("digest"))
+func (o *cacheOrigin) computeChunkIndex(name digest.Digest) (index shard.ChunkIndex, _ error) {
+	ctx, cancel := context.WithTimeout(context.Background(), shard.HeartbeatInterval) // A missing blob must not delay a lease.
+	defer cancel()
+	file, err := o.node.OpenBlob(ctx, name)
+	if err != nil {
+		return index, err
+	}
+	defer file.Close()
+	if index.Size, err = file.Seek(0, io.SeekEnd); err != nil {
+		return index, err
+	}
+	index.Digest, index.Chunks = name, make([]digest.Digest, (index.Size+shard.ChunkSize-1)/shard.ChunkSize)
+	return index, parallel.RunTasks(len(index.Chunks), func(_ *struct{}, chunkIndex int) (err error) {
+		index.Chunks[chunkIndex], _, err = digest.ComputeStream(io.NewSectionReader(file, int64(chunkIndex)*shard.ChunkSize, shard.ChunkSize))
+		return err
+	})
+}
+
+// waitForNews returns the cache's part of a heartbeat reply once the state differs from known, or after shard.HeartbeatInterval.
+func (o *cacheOrigin) waitForNews(ctx context.Context, known shard.CacheState) (reply shard.HeartbeatReply) {
+	startTime := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, shard.HeartbeatInterval)
+	defer cancel()
+	for {
+		progress := o.machine.watchProgress()
+		if reply.CacheState = o.getCacheState(); reply.CacheState != known || ctx.Err() != nil {
+			break
+		}
+		select {
+		case <-progress:
+		case <-ctx.Done():
+		}
+	}
+	if reply.NewestBlob != known.NewestBlob && !reply.NewestBlob.IsZero() {
+		indices := make(chan *shard.ChunkIndex, 1)
+		go func(name digest.Digest) {
+			if index, err := o.getChunkIndex(name); err == nil {
+				indices <- &index
+			}
+		}(reply.NewestBlob)
+		select {
+		case reply.NewestIndex = <-indices:
+		case <-time.After(shard.HeartbeatInterval): // A slow disk must not delay a lease. The first member's grant brings the index.
+		}
+	}
+	for _, cache := range o.pool.ListCaches() {
+		if cache.IsHealthy {
+			reply.Caches = append(reply.Caches, cache.Address)
+		}
+	}
+	reply.HeldDuration = time.Since(startTime)
+	return reply
+}
+
+// waitForCaches makes a handler that can invalidate a member's key answer only once every cache has discarded its grants, or
+// its lease has expired.
+func (o *cacheOrigin) waitForCaches(serve handler) handler {
+	return func(call *apiCall) (any, error) {
+		revisions := []string{o.getCacheState().KeyRevision}
+		output, err := serve(call)
+		if err != nil || o.getCacheState().KeyRevision == revisions[0] {
+			return output, err
+		}
+		ctx, cancel := context.WithTimeout(call.request.Context(), identity.LeaseDuration)
+		defer cancel()
+		revisions = nil
+		for isWaiting := true; isWaiting; {
+			revisions = append(revisions, o.getCacheState().KeyRevision) // Any later revision includes this change.
+			isWaiting = slices.ContainsFunc(o.pool.ListCaches(), func(cache mergepool.Cache) bool {
+				return !slices.Contains(revisions, cache.KeyRevision)
+			}) && wait.SleepForDuration(ctx, revocationPollInterval)
+		}
+		return output, nil
+	}
+}
+
+func (c *coordinator) handleHeartbeat(call *apiCall) (any, error) {
+	var message shard.Heartbeat
+	if err := call.readJSON(&message); err != nil {
+		return nil, err
+	}
+	if err := c.pool.RecordHeartbeat(message, call.request.TLS.PeerCertificates[0]); err != nil {
+		return nil, protocol.NewRefusal(protocol.CodeMalformed, "invalid heartbeat: %v", err)
+	}
+	reply := c.caches.waitForNews(call.request.Context(), message.CacheState)
+	reply.Coordinators = c.listCoordinators()
+	return reply, nil
+}
+
+func (c *coordinator) handleGrant(call *apiCall) (any, error) {
+	var request shard.GrantRequest
+	if err := call.readJSON(&request); err != nil {
+		return nil, err
+	}
+	call.peer.MemberKey = request.MemberKey
+	if err := c.authenticateMember(call); err != nil || request.Blob.IsZero() {
+		return acknowledged, err
+	}
+	if err := c.caches.checkDownload(request.Blob); err != nil {
+		return nil, err
+	}
+	return c.caches.getChunkIndex(request.Blob)
+}
+
+func (c *coordinator) handleChunk(call *apiCall) (any, error) {
+	ctx := call.request.Context()
+	id, err := shard.ParseChunkID(call.request)
 	if err != nil {
 		return nil, err
 	}
-	return nil, c.serveBlob(call, blob.Digest)
+	if c.caches.checkDownload(id.Blob) != nil { // This replica may be behind the one that announced the blob.
+		if err := c.waitForBarrier(ctx); err != nil {
+			return nil, err
+		}
+		if err := c.caches.checkDownload(id.Blob); err != nil {
+			return nil, err
+		}
+	}
+	file, err := c.node.OpenBlob(ctx, id.Blob)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
+	start := min(int64(id.Index)*shard.ChunkSize, size)
+	call.response.Header().Set("Content-Type", "application/octet-stream")
+	http.ServeContent(call.response, call.request, "", time.Time{}, io.NewSectionReader(file, start, min(shard.ChunkSize, size-start)))
+	return nil, nil //nolint:nilnil // The response is written.
 }

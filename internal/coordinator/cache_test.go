@@ -28,7 +28,7 @@ func (f *fixture) requestCachedBlob(member *testMember, cache *localcluster.Node
 	return response.StatusCode
 }
 
-func TestCacheServesOnlyPublishedDeltasAndObeysRevocations(t *testing.T) {
+func TestCacheServesOnlyDownloadsAndObeysRevocations(t *testing.T) {
 	t.Parallel()
 	f := startRun(t, 2, func(*protocol.RunSettings) {})
 	var update []byte
@@ -44,6 +44,9 @@ func TestCacheServesOnlyPublishedDeltasAndObeysRevocations(t *testing.T) {
 	for _, cache := range f.cluster.Aggregators {
 		require.Equal(t, http.StatusOK, f.requestCachedBlob(revoked, cache, delta))
 	}
+	plan, err := active.GetPlan(f.getContext(), f.run, 0, nil)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, f.requestCachedBlob(active, kept, plan.Checkpoint.Digest))
 	require.Equal(t, http.StatusGone, f.requestCachedBlob(active, kept, digest.ComputeSHA256(update)))
 	require.Equal(t, http.StatusUnauthorized, f.requestCachedBlob(f.createMember(), kept, delta))
 

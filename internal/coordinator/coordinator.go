@@ -46,6 +46,7 @@ type coordinator struct {
 	machine    *machine
 	node       *replica.Node
 	pool       *mergepool.Pool
+	caches     *cacheOrigin
 	peerClient *http.Client
 
 	requestDurations *prometheus.HistogramVec
@@ -124,9 +125,10 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 	c.loadSigningKeys()
 	c.pool = mergepool.NewPool(mergepool.PoolConfig{
 		Client: c.newHTTPClient(identity.RoleAggregator), SelfAddress: c.Node.Address, Logger: c.Logger,
-		ReadPayload: c.readPayload, ListCoordinators: c.listCoordinators, ProbeAggregator: c.probeAggregator,
+		ReadPayload: c.readPayload, ProbeAggregator: c.probeAggregator,
 	})
-	return c, nil
+	c.caches, err = newCacheOrigin(c.machine, c.node, c.pool)
+	return c, err
 }
 
 // newHTTPClient returns a client that accepts only servers with the given role.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"sync"
@@ -21,6 +22,8 @@ type machine struct {
 	// earlierState holds the state until the log has a command of round.FormatVersion. state is empty meanwhile.
 	earlierState *legacy.State
 	clock        roundClock
+	// keyRevision is a random text that changes whenever a member's key may have become invalid.
+	keyRevision string
 	// progress notifies when any member's view, the result of a deferred update, or the time of the next tick may have changed.
 	progress    wait.Broadcaster
 	progressKey progressKey
@@ -39,7 +42,7 @@ type progressKey struct {
 
 func newMachine(addRevocations func(protocol.Revocations)) *machine {
 	return &machine{
-		state: round.NewState(), earlierState: legacy.NewState(),
+		state: round.NewState(), earlierState: legacy.NewState(), keyRevision: rand.Text(),
 		admissions: make(chan struct{}, 1), enrolments: make(chan struct{}, 1), evaluations: make(chan struct{}, 1),
 		addRevocations: addRevocations,
 	}
@@ -60,6 +63,9 @@ func (m *machine) ApplyCommand(content []byte) []byte {
 	result := m.state.ApplyCommand(&command)
 	if command.Restore != nil {
 		m.unlistedBlobs = m.state.ListBlobs()
+	}
+	if invalidatesMemberKey(&command) {
+		m.keyRevision = rand.Text()
 	}
 	if command.RevokeCertificates != nil || command.Restore != nil {
 		m.addRevocations(m.state.Revocations)
@@ -122,7 +128,7 @@ func (m *machine) RestoreSnapshot(content []byte) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.state, m.earlierState = state, nil
+	m.state, m.earlierState, m.keyRevision = state, nil, rand.Text()
 	m.addRevocations(state.Revocations)
 	m.observeChange(true)
 	return nil

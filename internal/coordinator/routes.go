@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/monitoring"
 )
@@ -49,7 +50,7 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteEnrol, access{roles: member.roles, allowsUnenrolled: true}, c.handleEnrol)
 	// Receipts are final whichever replica's committed state they come from, so an upload needs no barrier.
 	handle(protocol.RouteSubmitUpdate, access{roles: member.roles, skipsBarrier: true}, c.handleUpdate)
-	handle(protocol.RouteRotateKey, member, c.handleRotateKey)
+	handle(protocol.RouteRotateKey, member, c.caches.waitForCaches(c.handleRotateKey))
 	handle(protocol.RouteEvaluation, member, c.handleEvaluation)
 	handle(protocol.RouteCandidate, member, c.handleCandidate)
 	handle(protocol.RouteStateLoss, member, c.handleStateLoss)
@@ -70,8 +71,10 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteDownload, reader, c.handleDownload)
 	handle(protocol.RouteWeights, reader, c.handleWeights)
 	handle(protocol.RouteDeltaPrefix, reader, c.handleDeltaPrefix)
-	handle(protocol.RouteCacheIndex, cache, c.handleCacheIndex)
-	handle(protocol.RouteCacheBlob, cache, c.handleCacheBlob)
+
+	handle(shard.RouteHeartbeat, access{roles: cache.roles, skipsBarrier: true}, c.handleHeartbeat)
+	handle(shard.RouteGrant, cache, c.handleGrant)
+	handle(shard.RouteChunk, access{roles: cache.roles, skipsBarrier: true}, c.handleChunk)
 
 	handle(protocol.RouteAudit, operator, c.handleAudit)
 	handle(protocol.RouteCommandCount, operator, c.handleCommandCount)
@@ -80,8 +83,8 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteCreateRun, operator, c.handleCreateRun)
 	handle(protocol.RouteControlRun, operator, c.handleControlRun)
 	handle(protocol.RouteUpdateRun, operator, c.handleUpdateRun)
-	handle(protocol.RouteInvite, operator, c.handleInvite)
-	handle(protocol.RouteChangeMember, operator, c.handleChangeMember)
+	handle(protocol.RouteInvite, operator, c.caches.waitForCaches(c.handleInvite))
+	handle(protocol.RouteChangeMember, operator, c.caches.waitForCaches(c.handleChangeMember))
 	handle(protocol.RouteBackup, operator, c.handleBackup)
 	handle(protocol.RouteRestore, operator, c.handleRestore)
 	handle(protocol.RouteGetRevocations, operator, c.handleGetRevocations)
@@ -103,7 +106,6 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(monitoring.Route, probe, c.newMetricsHandler())
 
 	mux.Handle("/v1/raft/", c.restrictToRole(identity.RoleCoordinator, c.node.NewHandler()))
-	mux.Handle("/v1/aggregation/", c.newRouteHandler(access{roles: []identity.Role{identity.RoleAggregator}, skipsBarrier: true}, serveHandler(c.pool.NewHandler())))
 	return mux
 }
 

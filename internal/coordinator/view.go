@@ -110,7 +110,7 @@ func (c *coordinator) newMembershipTask() task {
 }
 
 func (c *coordinator) completeView(view protocol.View, content unsignedContent) (protocol.View, error) {
-	view.Caches = c.listCaches()
+	view.Caches = c.caches.assignCaches(view, c.Node.LinkMbit)
 	if content.disclosure != nil {
 		signed, err := signMessage(c, *content.disclosure)
 		if err != nil {

@@ -171,7 +171,10 @@ func (o *Operator) prepareRevocation(ctx context.Context, name string) (time.Tim
 // RemoveAggregator revokes the certificates of an aggregator and removes it from the cluster file.
 func (o *Operator) RemoveAggregator(ctx context.Context, id uint64) (provision.Node, error) {
 	return provision.RemoveAggregator(o.Directory, id, func(name string, cutoff time.Time) error {
-		return o.addRevocations(ctx, protocol.Revocations{name: cutoff})
+		if err := o.addRevocations(ctx, protocol.Revocations{name: cutoff}); err != nil {
+			return err
+		}
+		return o.waitForRevocation(ctx, name) // Its cache serves members until its lease expires.
 	})
 }
 

@@ -141,7 +141,7 @@ func TestRevokedCoordinatorGrantsAggregatorNoLease(t *testing.T) {
 		ReadHeaderTimeout: waitTimeout, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			reply := "[]"
-			if request.URL.Path == shard.HeartbeatPath {
+			if request.URL.Path == shard.RouteHeartbeat.FormatPath() {
 				heartbeatCount.Add(1)
 				reply = "{}"
 			}

@@ -2,6 +2,8 @@ package mergepool
 
 import (
 	"context"
+	"crypto/x509"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -20,6 +22,7 @@ import (
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/shard"
 )
 
 const (
@@ -35,6 +38,8 @@ type testCluster struct {
 	pool         *Pool
 	address      string
 	client       *http.Client
+	certificate  *x509.Certificate
+	coordinators []string
 	payloads     sync.Map
 	readCount    atomic.Int64
 }
@@ -49,10 +54,13 @@ func newTestCluster(t *testing.T) *testCluster {
 	require.NoError(t, err)
 	cluster := &testCluster{t: t, partitioning: partitioning}
 	listener := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		cluster.pool.NewHandler().ServeHTTP(writer, request)
+		var message shard.Heartbeat
+		if json.NewDecoder(request.Body).Decode(&message) == nil && cluster.pool.RecordHeartbeat(message, cluster.certificate) == nil {
+			_ = json.NewEncoder(writer).Encode(shard.HeartbeatReply{Coordinators: cluster.coordinators})
+		}
 	}))
 	t.Cleanup(listener.Close)
-	cluster.address, cluster.client = getAddress(listener), listener.Client()
+	cluster.address, cluster.client, cluster.certificate = getAddress(listener), listener.Client(), listener.Certificate()
 	cluster.pool = NewPool(PoolConfig{
 		Client:      cluster.client,
 		SelfAddress: testSelfAddress,

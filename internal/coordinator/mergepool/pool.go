@@ -4,7 +4,7 @@ package mergepool
 
 import (
 	"context"
-	"encoding/json"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -50,8 +50,6 @@ type PoolConfig struct {
 	SelfAddress string
 	// ReadPayload returns the codec payload of a saved update. It is called concurrently.
 	ReadPayload func(context.Context, digest.Digest) ([]byte, error)
-	// ListCoordinators returns the current coordinator addresses, for the aggregators. It may be nil.
-	ListCoordinators func() []string
 	// ProbeAggregator returns nil if the aggregator at address answers. Without it, a heartbeat suffices for health.
 	ProbeAggregator func(address string) error
 	Logger          *slog.Logger
@@ -79,36 +77,21 @@ func NewPool(config PoolConfig) *Pool {
 	return &Pool{config: config, timeouts: defaultTimeouts, registry: registry{records: map[string]aggregatorRecord{}, hasProbes: config.ProbeAggregator != nil}}
 }
 
-// NewHandler serves shard.HeartbeatPath. The caller admits only aggregators.
-func (p *Pool) NewHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.HandleFunc("POST "+shard.HeartbeatPath, p.handleHeartbeat)
-	return mux
-}
-
-func (p *Pool) handleHeartbeat(writer http.ResponseWriter, request *http.Request) {
-	var message shard.Heartbeat
-	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, shard.MaximumControlSize)).Decode(&message)
-	var host string
+// RecordHeartbeat takes the heartbeat of the aggregator that has certificate.
+func (p *Pool) RecordHeartbeat(message shard.Heartbeat, certificate *x509.Certificate) error {
+	host, _, err := net.SplitHostPort(message.Address)
 	if err == nil {
-		host, _, err = net.SplitHostPort(message.Address)
+		err = certificate.VerifyHostname(host) // Coordinators and members connect to the address.
 	}
-	if err == nil && request.TLS != nil && len(request.TLS.PeerCertificates) > 0 {
-		err = request.TLS.PeerCertificates[0].VerifyHostname(host) // Coordinators and members connect to the address.
-	}
-	if err != nil {
-		http.Error(writer, "invalid heartbeat: "+err.Error(), http.StatusBadRequest)
-		return
-	}
-	if p.registry.recordHeartbeat(message) {
+	if err == nil && p.registry.recordHeartbeat(message) {
 		go func() { p.registry.recordProbe(message, p.config.ProbeAggregator(message.Address)) }()
 	}
-	var reply shard.HeartbeatReply
-	if p.config.ListCoordinators != nil {
-		reply.Coordinators = p.config.ListCoordinators()
-	}
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(reply) // The aggregator repeats its heartbeat anyway.
+	return err
+}
+
+// ListCaches returns the caches that have sent heartbeats to this coordinator, by address.
+func (p *Pool) ListCaches() []Cache {
+	return p.registry.listCaches(p.timeouts.liveness)
 }
 
 // ListAggregators returns the aggregators that have sent heartbeats to this coordinator, by address.

@@ -10,7 +10,6 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -285,27 +284,17 @@ func TestMergeReportsErrors(t *testing.T) {
 
 func TestServerLearnsNewCoordinators(t *testing.T) {
 	first, second := newTestCluster(t), newTestCluster(t)
-	first.pool.config.ListCoordinators = func() []string { return []string{second.address} }
+	first.coordinators = []string{second.address}
 	worker := &testAggregator{address: "127.0.0.1:1"}
 	runServer(t, aggregator.NewServer(aggregator.ServerConfig{Address: worker.address, Coordinators: []string{first.address}, Client: first.client, Logger: slog.New(slog.DiscardHandler)}))
 	second.waitForHealth(worker, true)
 }
 
 func TestPoolRefusesAddressThatTheCertificateDoesNotName(t *testing.T) {
-	for address, expected := range map[string]int{"own.invalid:1": http.StatusOK, "other.invalid:1": http.StatusBadRequest} {
-		recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "https://pool.invalid"+shard.HeartbeatPath, strings.NewReader(`{"address":"`+address+`"}`))
-		request.TLS.PeerCertificates = []*x509.Certificate{{DNSNames: []string{"own.invalid"}}}
-		NewPool(PoolConfig{}).NewHandler().ServeHTTP(recorder, request)
-		require.Equal(t, expected, recorder.Code, address)
+	for address, isValid := range map[string]bool{"own.invalid:1": true, "other.invalid:1": false, "own.invalid": false, "": false} {
+		pool := NewPool(PoolConfig{})
+		err := pool.RecordHeartbeat(shard.Heartbeat{Address: address}, &x509.Certificate{DNSNames: []string{"own.invalid"}})
+		require.Equal(t, isValid, err == nil, address)
+		require.Equal(t, isValid, len(pool.ListAggregators()) == 1, address)
 	}
-}
-
-func TestPoolRefusesInvalidHeartbeats(t *testing.T) {
-	pool := NewPool(PoolConfig{})
-	for _, body := range []string{"", "[]", `{"address":"no port"}`, `{"address":"` + strings.Repeat("a", shard.MaximumControlSize) + `:1"}`} {
-		recorder := httptest.NewRecorder()
-		pool.NewHandler().ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, shard.HeartbeatPath, strings.NewReader(body)))
-		require.Equal(t, http.StatusBadRequest, recorder.Code)
-	}
-	require.Empty(t, pool.ListAggregators())
 }

@@ -28,7 +28,7 @@ type registry struct {
 }
 
 type aggregatorRecord struct {
-	instance        string
+	heartbeat       shard.Heartbeat
 	lastHeartbeat   time.Time
 	excludedUntil   time.Time
 	exclusionReason string
@@ -53,13 +53,13 @@ func (r *registry) recordHeartbeat(message shard.Heartbeat) (isProbeDue bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	record := r.records[message.Address]
-	if record.instance != message.Instance {
-		if record = (aggregatorRecord{instance: message.Instance, needsProbe: true}); r.hasProbes {
+	if record.heartbeat.Instance != message.Instance {
+		if record = (aggregatorRecord{needsProbe: true}); r.hasProbes {
 			record.connectionProblem = "no connection to its address has succeeded yet"
 		}
 	}
 	isProbeDue = r.hasProbes && record.needsProbe && !record.isProbing
-	record.lastHeartbeat, record.isProbing = time.Now(), record.isProbing || isProbeDue
+	record.heartbeat, record.lastHeartbeat, record.isProbing = message, time.Now(), record.isProbing || isProbeDue
 	r.records[message.Address] = record
 	return isProbeDue
 }
@@ -68,7 +68,7 @@ func (r *registry) recordProbe(message shard.Heartbeat, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	record := r.records[message.Address]
-	if record.instance != message.Instance {
+	if record.heartbeat.Instance != message.Instance {
 		return
 	}
 	if record.needsProbe, record.isProbing, record.connectionProblem = err != nil, false, ""; err != nil {
@@ -127,4 +127,16 @@ func (r *registry) listHealthyAddresses(timeout time.Duration) []string {
 		}
 	}
 	return addresses
+}
+
+func (r *registry) listCaches(timeout time.Duration) (caches []Cache) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for address, record := range r.records {
+		if message := record.heartbeat; message.LinkMbit > 0 && time.Since(record.lastHeartbeat) <= retentionPeriod {
+			caches = append(caches, Cache{Address: address, LinkMbit: message.LinkMbit, KeyRevision: message.KeyRevision, IsHealthy: record.getProblem(timeout) == ""})
+		}
+	}
+	slices.SortFunc(caches, func(left, right Cache) int { return cmp.Compare(left.Address, right.Address) })
+	return caches
 }

@@ -63,7 +63,7 @@ type View struct {
 	// Tag changes when the run state, version, round state, coordinators, revocations, the member's state or its hold changes.
 	Tag          string   `json:"tag"`
 	Coordinators []string `json:"coordinators"`
-	// Caches are the aggregators that serve RouteCacheBlob. A change does not change Tag.
+	// Caches are the member's aggregators for RouteCacheBlob, in the order of preference. A change does not change Tag.
 	Caches []string `json:"caches,omitempty"`
 	// Revocations has the certificates that the member must refuse from now on.
 	Revocations Revocations `json:"revocations,omitempty"`

@@ -8,14 +8,11 @@ import (
 	"fmt"
 	"net/url"
 	"strconv"
-	"time"
 
 	"sparsemerge/internal/format/codec"
 )
 
 const (
-	// HeartbeatPath is the route of a coordinator: POST Heartbeat -> HeartbeatReply.
-	HeartbeatPath = "/v1/aggregation/heartbeats"
 	// UpdatesPath is the route of an aggregator that adds a batch of update slices to a session.
 	UpdatesPath = "/v1/merge/updates"
 	// SumsPath is the route of an aggregator that ends a session and returns its encoded sums.
@@ -23,8 +20,6 @@ const (
 	// OmitEmptyParameter in the query of SumsPath allows an empty frame for a partition without entries.
 	OmitEmptyParameter = "omit_empty"
 
-	// HeartbeatInterval is the period of an idle aggregator's heartbeats.
-	HeartbeatInterval = time.Second
 	// MaximumControlSize bounds a heartbeat, its reply and an error message.
 	MaximumControlSize = 16 << 10
 	// BatchSize is the number of payload bytes after which a batch takes no further group of updates.
@@ -37,18 +32,6 @@ const (
 	FrameLengthSize = 4
 	entryCountSize  = 8
 )
-
-// Heartbeat announces an aggregator to a coordinator.
-type Heartbeat struct {
-	Address string `json:"address"`
-	// Instance differs after every restart of the aggregator.
-	Instance string `json:"instance"`
-}
-
-// HeartbeatReply lists the current coordinators.
-type HeartbeatReply struct {
-	Coordinators []string `json:"coordinators"`
-}
 
 // Range is the partitions from First to End-1.
 type Range struct {
