@@ -108,6 +108,12 @@ func (d Directory) PlanRevision(replicaCount int, responses map[string]Response,
 	return next, replicaCount != d.ReplicaCount || !slices.Equal(next.Stores, d.Stores)
 }
 
+// CanRetire reports whether the cluster no longer needs the store with the given name.
+func (d Directory) CanRetire(name string) bool {
+	store, isFound := d.FindStore(name)
+	return !isFound || store.IsDrained
+}
+
 // PlanRemoval returns the directory in which the store with the given name is leaving.
 func (d Directory) PlanRemoval(name string) Directory {
 	d.Revision, d.Stores = d.Revision+1, slices.Clone(d.Stores)

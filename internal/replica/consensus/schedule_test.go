@@ -319,6 +319,7 @@ func TestRandomFaultSchedules(t *testing.T) {
 		{"5 voters, reboots during a recovery", 5, runRecoveryRebootSchedule}, {"5 voters, failed disk", 5, runFailedDiskSchedule},
 		{"3 voters, earlier formation", 3, runEarlierFormationSchedule}, {"5 voters, earlier formation", 5, runEarlierFormationSchedule},
 		{"3 voters, overlapping replacements", 3, runReplacementSchedule},
+		{"1 voter, stores", 1, runStoreSchedule}, {"3 voters, stores", 3, runStoreSchedule}, {"5 voters, stores", 5, runStoreSchedule},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			violations, acknowledgedCount := runSchedules(test.run, test.voterCount, mutation(*disabledRule))

@@ -169,7 +169,7 @@ func (r *simulatedReplica) startProcess() {
 	core, err := NewCore(Config{
 		ID: r.id, Peers: peers, Join: s.peers[r.id] == "", Disk: disk, Marker: marker, Blobs: r,
 		IsFailingSource:    func(peer uint64) bool { return s.now < s.failureEndTimes[link{peer, r.id}] },
-		CanRetire:          func(uint64) bool { return true },
+		CanRetire:          func(id uint64) bool { return s.canRetire == nil || s.canRetire(r, id) },
 		SnapshotEntryCount: simulatedSnapshotEntryCount, SnapshotBlobBytes: 1 << 30,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 	})

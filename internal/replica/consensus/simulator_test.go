@@ -65,6 +65,9 @@ type simulator struct {
 	// isDropped, unless nil, selects messages to lose.
 	isDropped func(Message) bool
 
+	// canRetire, unless nil, answers Config.CanRetire.
+	canRetire func(leader *simulatedReplica, id uint64) bool
+
 	corruptBlobs map[digest.Digest]bool
 
 	// history is the sequence of commands that the replicas have applied.
