@@ -72,6 +72,8 @@ type Client struct {
 	searches      singleflight.Group
 	// requiredLink is the value of protocol.ParameterRequiredLink.
 	requiredLink atomic.Pointer[float64]
+	// leadTime is the value of protocol.ParameterLeadSeconds, or 0.
+	leadTime atomic.Int64
 
 	mutex        sync.Mutex
 	coordinators []string

@@ -80,10 +80,18 @@ func (c *Client) GetRequiredLink() float64 {
 	return 0
 }
 
+// SetLeadTime makes later view requests report leadTime as protocol.ParameterLeadSeconds.
+func (c *Client) SetLeadTime(leadTime time.Duration) {
+	c.leadTime.Store(int64(leadTime))
+}
+
 func (c *Client) newViewRequest(tag string, readiness protocol.Readiness) request {
 	message := newRequest(protocol.RouteView)
 	message.isView = true
 	message.path += "?" + url.Values{"tag": {tag}, protocol.ParameterReadiness: {string(readiness)}}.Encode()
+	if leadTime := time.Duration(c.leadTime.Load()); leadTime > 0 {
+		message.path += fmt.Sprintf("&%s=%.3f", protocol.ParameterLeadSeconds, leadTime.Seconds())
+	}
 	if mbit := c.GetRequiredLink(); mbit > 0 {
 		message.path += fmt.Sprintf("&%s=%f", protocol.ParameterRequiredLink, mbit)
 	}

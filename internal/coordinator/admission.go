@@ -217,26 +217,33 @@ func (a *admission) checkBounds(partitioning *codec.Partitioning, plan recipe.Pl
 	return protocol.CheckBounds(partitioning, plan, a.header.Weight, a.content[protocol.UpdateOverhead:])
 }
 
-// submitUntilDecided keeps a deferred update and submits it again after each change, so that the member
-// uploads it once. A client without heartbeats cannot tell that wait from a hung replica, and gets the refusal at once.
+// submitUntilDecided waits for the outcome of a pending update. A client without heartbeats cannot tell that wait from a
+// hung replica, and gets the refusal at once.
 func (a *admission) submitUntilDecided(ctx context.Context, save *round.Save) (protocol.Outcome, error) {
-	for {
-		progress := a.machine.watchProgress()
-		leaveGate := a.enterGate(ctx, save)
-		result, err := a.executeAcrossElection(ctx, &round.Command{Save: save}, replica.Blob{Digest: save.Update.Digest, Content: a.content})
-		leaveGate()
-		if a.isDeferred = result.IsDeferred; a.isDeferred {
-			if _, err := a.executeAcrossElection(ctx, &round.Command{RecordDeferral: &round.RecordDeferral{Run: save.Run, Round: save.Round, Member: save.Member}}); err != nil {
-				return "", err
-			}
+	progress := a.machine.watchProgress()
+	result, err := a.executeAcrossElection(ctx, &round.Command{Save: save}, replica.Blob{Digest: save.Update.Digest, Content: a.content})
+	a.content = nil
+	a.slot.releaseMemory()
+	for a.isDeferred = result.IsDeferred; a.isDeferred && httpserver.RequestsHeartbeat(a.call.request) && a.isConnected.Load(); a.isDeferred = result.IsDeferred {
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			return "", ctx.Err()
 		}
-		if !a.isDeferred || !httpserver.RequestsHeartbeat(a.call.request) || !a.isConnected.Load() {
-			return result.Outcome, err
+		progress = a.machine.watchProgress()
+		var changesState bool
+		a.machine.readState(func(state *round.State) { result, changesState = state.PreviewCommand(&round.Command{Save: save}) })
+		if changesState { // A change of the member's key has dropped the update.
+			break
 		}
-		if err := a.slot.holdContent(ctx, a.Node.DataDirectory, &a.content, progress); err != nil {
-			return "", err
+		if err = nil; result.Refusal != nil {
+			err = result.Refusal
 		}
 	}
+	if err != nil {
+		return "", err
+	}
+	return result.Outcome, nil
 }
 
 // executeAcrossElection repeats a command that was lost with the leader, once this replica follows another one.

@@ -2,11 +2,15 @@ package coordinator
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/statistics"
 )
 
 const (
@@ -17,6 +21,10 @@ const (
 	absenceDelay = 3 * time.Second
 	// presenceTimeout bounds the delay of a returning member's view.
 	presenceTimeout = time.Second
+	// unreportedLeadTime applies to a client that reports none.
+	unreportedLeadTime = time.Second
+	// leadTimeTolerance is the relative change of the lead times that needs no log entry.
+	leadTimeTolerance = 0.1
 )
 
 // contactTracker knows, for this replica only, the readiness in each member's recent view requests.
@@ -34,9 +42,10 @@ type contactKey struct {
 type contact struct {
 	requestCount int
 	lastEnd      time.Time
+	leadTime     time.Duration
 }
 
-func (t *contactTracker) beginView(key contactKey) (endView func()) {
+func (t *contactTracker) beginView(key contactKey, leadTime time.Duration) (endView func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.contacts == nil {
@@ -46,7 +55,7 @@ func (t *contactTracker) beginView(key contactKey) (endView func()) {
 		t.contacts[key] = new(contact)
 	}
 	entry := t.contacts[key]
-	entry.requestCount++
+	entry.requestCount, entry.leadTime = entry.requestCount+1, leadTime
 	return func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -56,7 +65,7 @@ func (t *contactTracker) beginView(key contactKey) (endView func()) {
 }
 
 // listMembers returns the members in contact. A client that reports no readiness may be silent for a whole cycle.
-func (t *contactTracker) listMembers(cycle time.Duration) (ready, preparing []uint32) {
+func (t *contactTracker) listMembers(cycle time.Duration) (ready, preparing []uint32, leadTimes []time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for key, entry := range t.contacts {
@@ -68,17 +77,21 @@ func (t *contactTracker) listMembers(cycle time.Duration) (ready, preparing []ui
 		case entry.requestCount == 0 && time.Since(entry.lastEnd) > timeout:
 			delete(t.contacts, key)
 		case key.readiness.IsReady():
-			ready = append(ready, key.member)
+			ready, leadTimes = append(ready, key.member), append(leadTimes, entry.leadTime)
 		case key.readiness == protocol.ReadinessPreparing:
 			preparing = append(preparing, key.member)
 		}
 	}
-	return ready, preparing
+	return ready, preparing, leadTimes
 }
 
 // collectReadiness returns the readiness of each member that is ready or preparing on any replica that answers.
 func (c *coordinator) collectReadiness(ctx context.Context) map[uint32]protocol.Readiness {
-	peers, readiness := c.queryPeers(ctx), map[uint32]protocol.Readiness{}
+	return mergeReadiness(c.queryPeers(ctx))
+}
+
+func mergeReadiness(peers []peerResponse) map[uint32]protocol.Readiness {
+	readiness := map[uint32]protocol.Readiness{}
 	for _, peer := range peers {
 		for _, member := range peer.Preparing {
 			readiness[member] = protocol.ReadinessPreparing
@@ -90,6 +103,32 @@ func (c *coordinator) collectReadiness(ctx context.Context) map[uint32]protocol.
 		}
 	}
 	return readiness
+}
+
+// summarizeLeadTimes counts each of the other members as 0, so that only a majority of memberCount can raise the median.
+func summarizeLeadTimes(peers []peerResponse, memberCount int) round.LeadTimes {
+	byMember := map[uint32]time.Duration{}
+	for _, peer := range peers {
+		for index, leadTime := range peer.LeadTimes {
+			byMember[peer.Ready[index]] = max(byMember[peer.Ready[index]], leadTime)
+		}
+	}
+	leadTimes := slices.AppendSeq(make([]time.Duration, max(0, memberCount-len(byMember))), maps.Values(byMember))
+	if len(leadTimes) == 0 {
+		return round.LeadTimes{}
+	}
+	return round.LeadTimes{Median: statistics.ComputeMedian(leadTimes), Longest: slices.Max(leadTimes)}
+}
+
+func parseLeadTime(text string) (time.Duration, error) {
+	if text == "" {
+		return unreportedLeadTime, nil
+	}
+	seconds, err := strconv.ParseFloat(text, 64)
+	if isValid := seconds >= 0 && seconds <= 1e6; err != nil || !isValid {
+		return 0, protocol.NewRefusal(protocol.CodeMalformed, "%s is %.40q, expected 0 to 1000000", protocol.ParameterLeadSeconds, text)
+	}
+	return protocol.ConvertSeconds(seconds), nil
 }
 
 // recordContact commits a member's first contact, and the return of an absent member, at once: many short rounds can pass
@@ -129,13 +168,20 @@ func (r *contactRecorder) recordContacts(ctx context.Context) error {
 	if command.Run.IsZero() {
 		return nil
 	}
-	readiness, now, previous := r.collectReadiness(ctx), time.Now(), r.missingSince
+	peers := r.queryPeers(ctx)
+	readiness, now, previous := mergeReadiness(peers), time.Now(), r.missingSince
 	if now.Sub(r.lastQuery) > absenceDelay { // This replica was not the leader, or no run was active.
 		previous = nil
 	}
 	r.missingSince, r.lastQuery = map[uint32]time.Time{}, now
 	r.machine.readState(func(state *round.State) {
 		run := state.GetLastRun()
+		if run.Round != nil {
+			isChanged := func(a, b time.Duration) bool { return float64((a - b).Abs()) > leadTimeTolerance*float64(b) }
+			if times := summarizeLeadTimes(peers, len(run.Round.Roster)); isChanged(times.Median, run.LeadTimes.Median) || isChanged(times.Longest, run.LeadTimes.Longest) {
+				command.LeadTimes = &times
+			}
+		}
 		for _, member := range state.Members {
 			isReady, isAbsent := readiness[member.ID] == protocol.ReadinessReady, run.Participants[member.ID].IsAbsent
 			since, wasMissing := previous[member.ID]

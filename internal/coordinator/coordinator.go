@@ -58,7 +58,6 @@ type coordinator struct {
 	members      memberTracker
 	contacts     contactTracker
 	uploads      *uploadSlots
-	gate         quorumGate
 	counts       refusalCounts
 	weights      weightsCache
 	backupLeases blobLeases
@@ -107,7 +106,7 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 	}
 	c = &coordinator{
 		Config: settings, machine: newMachine(settings.Credentials.CommitRevocations), requestDurations: newRequestDurations(), uploads: newUploadSlots(),
-		peerClient: settings.newHTTPClient(identity.RoleCoordinator), gate: quorumGate{released: make(chan struct{}, 1)},
+		peerClient: settings.newHTTPClient(identity.RoleCoordinator),
 	}
 	c.node, err = replica.OpenNode(replica.Config{
 		ID: c.Node.ID, Peers: c.Node.Coordinators, Join: c.Node.Join, ClusterID: c.Credentials.AuthorityDigest.String(),

@@ -8,6 +8,7 @@ import (
 
 	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
 )
@@ -25,11 +26,9 @@ type roundOpener struct {
 }
 
 func planOpening(state *round.State, run *round.Run, sinceClose time.Duration) round.Opening {
-	next := policy.PlanRound(state, run, sinceClose, recipe.PlanRound)
-	if next != nil {
-		_, _ = rand.Read(next.ChecksumKey[:]) // It never fails.
-	}
-	return round.NewOpening(state, run, next)
+	var key digest.Digest
+	_, _ = rand.Read(key[:]) // It never fails.
+	return round.NewOpening(state, run, policy.PlanRound(state, run, sinceClose, key, recipe.PlanRound))
 }
 
 // addNextRound makes command open the round that follows its version. It returns the time since the close.

@@ -27,6 +27,8 @@ type peerState struct {
 	// Ready and Preparing list the members that are in contact with the replica.
 	Ready     []uint32 `json:"ready"`
 	Preparing []uint32 `json:"preparing"`
+	// LeadTimes has the lead time of each element of Ready.
+	LeadTimes []time.Duration `json:"lead_times"`
 }
 
 // peerResponse is one replica's peerState, or the reason for its absence.
@@ -41,11 +43,11 @@ func (c *coordinator) getPeerState() peerState {
 	c.machine.readState(func(state *round.State) {
 		run := state.GetLastRun()
 		if run != nil && run.Round != nil {
-			cycle = run.Round.Reservations.Until
+			cycle = run.Round.Uploaders.Timeout
 		}
 	})
-	ready, preparing := c.contacts.listMembers(cycle)
-	return peerState{FormatVersion: round.FormatVersion, Ready: ready, Preparing: preparing}
+	ready, preparing, leadTimes := c.contacts.listMembers(cycle)
+	return peerState{FormatVersion: round.FormatVersion, Ready: ready, Preparing: preparing, LeadTimes: leadTimes}
 }
 
 // queryPeers returns one response for each replica, including this one and a learner.

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -20,14 +19,11 @@ const (
 	spoolChunkSize     = 32 << 10
 	// completeUploadLimit bounds the uploads in memory that have arrived and have no reply yet.
 	completeUploadLimit = 256
-	// heldUploadLimit bounds those of them that wait for other members, and leaves the rest to the awaited uploads.
-	// Further ones wait in temporary files.
-	heldUploadLimit = 128
 )
 
 // uploadSlots admits one upload per member, and bounds the memory of all uploads.
 type uploadSlots struct {
-	receiveBuffer, completeUploads, heldUploads *semaphore.Weighted
+	receiveBuffer, completeUploads *semaphore.Weighted
 	// validations leaves one core to Raft, replication and the merge's prefetch. Go schedules goroutines in arrival order,
 	// so each of their steps would otherwise wait for a whole burst of validations. See journal/server-cpu.md.
 	validations chan struct{}
@@ -40,16 +36,16 @@ type uploadSlot struct {
 	slots  *uploadSlots
 	member uint32
 	// interruptRead is nil once the request body has arrived. It is guarded by slots.mutex.
-	interruptRead      func()
-	isComplete, isHeld bool
-	released           chan struct{}
+	interruptRead func()
+	isComplete    bool
+	released      chan struct{}
 }
 
 func newUploadSlots() *uploadSlots {
 	return &uploadSlots{
 		receiveBuffer:   semaphore.NewWeighted(receiveBufferBytes),
-		completeUploads: semaphore.NewWeighted(completeUploadLimit), heldUploads: semaphore.NewWeighted(heldUploadLimit),
-		validations: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)), byMember: map[uint32]*uploadSlot{},
+		completeUploads: semaphore.NewWeighted(completeUploadLimit),
+		validations:     make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)), byMember: map[uint32]*uploadSlot{},
 	}
 }
 
@@ -134,44 +130,16 @@ func (s *uploadSlot) markComplete(ctx context.Context) error {
 	return err
 }
 
-// holdContent waits for other members until progress closes. Above heldUploadLimit, *content is in a file meanwhile.
-func (s *uploadSlot) holdContent(ctx context.Context, spoolDirectory string, content *[]byte, progress <-chan struct{}) error {
-	waitForProgress := func() error {
-		select {
-		case <-progress:
-		case <-ctx.Done():
-		}
-		return ctx.Err()
+// releaseMemory follows the last use of the upload's content.
+func (s *uploadSlot) releaseMemory() {
+	if s.isComplete {
+		s.isComplete = false
+		s.slots.completeUploads.Release(1)
 	}
-	if s.isHeld = s.isHeld || s.slots.heldUploads.TryAcquire(1); s.isHeld {
-		return waitForProgress()
-	}
-	file, err := durable.CreateTemporary(spoolDirectory)
-	if err != nil {
-		return fmt.Errorf("buffer the upload: %w", err)
-	}
-	defer file.DiscardFile()
-	size, err := file.Write(*content)
-	if err != nil {
-		return fmt.Errorf("buffer the upload: %w", err)
-	}
-	*content, s.isComplete = nil, false
-	s.slots.completeUploads.Release(1)
-	if err := cmp.Or(waitForProgress(), s.markComplete(ctx)); err != nil {
-		return err
-	}
-	*content = make([]byte, size)
-	_, err = file.ReadAt(*content, 0)
-	return err
 }
 
 func (s *uploadSlot) releaseSlot() {
-	if s.isHeld {
-		s.slots.heldUploads.Release(1)
-	}
-	if s.isComplete {
-		s.slots.completeUploads.Release(1)
-	}
+	s.releaseMemory()
 	s.slots.mutex.Lock()
 	defer s.slots.mutex.Unlock()
 	delete(s.slots.byMember, s.member)

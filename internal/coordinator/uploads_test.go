@@ -3,14 +3,10 @@ package coordinator
 import (
 	"bytes"
 	"crypto/rand"
-	"fmt"
 	"io"
 	"os"
-	"sync"
 	"testing"
-	"testing/synctest"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -43,28 +39,4 @@ func TestUploadIsSpooledWhileStalledOnesFillTheBuffer(t *testing.T) {
 		}
 	}
 	require.True(t, slots.completeUploads.TryAcquire(completeUploadLimit))
-}
-
-func TestAnyNumberOfHeldUploadsLeavesCapacityForOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		slots, directory, progress := newUploadSlots(), t.TempDir(), make(chan struct{})
-		var group sync.WaitGroup
-		for member := range uint32(2 * completeUploadLimit) {
-			slot, err := slots.acquireSlot(t.Context(), member, func() {})
-			require.NoError(t, err)
-			require.NoError(t, slot.markComplete(t.Context()))
-			group.Go(func() {
-				defer slot.releaseSlot()
-				content := fmt.Append(nil, member)
-				if assert.NoError(t, slot.holdContent(t.Context(), directory, &content, progress)) {
-					assert.Equal(t, fmt.Append(nil, member), content)
-				}
-			})
-		}
-		synctest.Wait()
-		require.True(t, slots.completeUploads.TryAcquire(completeUploadLimit-heldUploadLimit))
-		close(progress)
-		group.Wait()
-		require.True(t, slots.completeUploads.TryAcquire(heldUploadLimit))
-	})
 }

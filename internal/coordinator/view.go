@@ -40,7 +40,11 @@ func (c *coordinator) handleView(call *apiCall) (any, error) {
 				return nil, err
 			}
 		}
-		defer c.contacts.beginView(contactKey{member: call.member, readiness: readiness})()
+		leadTime, err := parseLeadTime(query.Get(protocol.ParameterLeadSeconds))
+		if err != nil {
+			return nil, err
+		}
+		defer c.contacts.beginView(contactKey{member: call.member, readiness: readiness}, leadTime)()
 		c.recordContact(call.request.Context(), call.member, readiness.IsReady())
 	}
 	timeout := time.After(viewTimeout)

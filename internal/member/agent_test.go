@@ -112,15 +112,30 @@ func TestLateDeltaStaysInTheResidual(t *testing.T) {
 	require.Zero(t, status.OutboxRound)
 	require.Equal(t, 1, status.MissedCount)
 
-	// The member that was saved holds its update until the member that missed the round has gone first.
+	// The member that was saved is on standby, and keeps its delta.
 	slowTask := slow.waitForTask()
 	slow.deltaSeeds[slowTask.Round] = slow.writeDelta(slowTask, 0)
 	fast.submitDelta(fast.waitForTask())
+	require.Nil(t, fast.pollTask(10*pollInterval), "a second task in one round")
 	require.NoError(t, slow.trainer.SubmitDelta(t.Context(), slowTask, 1))
 	slow.checkConservation()
 	fast.checkConservation()
 	require.Equal(t, 1, slow.countEvents(member.EventSaved))
-	require.Equal(t, 1, fast.countEvents(member.EventReturned))
+	require.Zero(t, fast.countEvents(member.EventReturned))
+}
+
+func TestStandbyMemberSubstitutesForASilentOne(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	silent, m := cluster.joinMember("silent firm", ""), cluster.joinMember("firm", "")
+	cluster.createRun(func(settings *protocol.RunSettings) { settings.QuorumPercent, settings.TrainingSeconds = 50, 2 })
+	silent.startAgent()
+	m.startAgent()
+	silent.waitForTask()
+	m.trainRounds(2)
+	require.Equal(t, 1, m.countEvents(member.EventSelected))
+	require.Zero(t, m.waitForStatus("the agent answers", func(member.Status) bool { return true }).MissedCount)
+	m.checkConservation()
 }
 
 func TestBadTrainerInputIsRefusedAndChangesNothing(t *testing.T) {

@@ -95,8 +95,8 @@ func (a *agent) confirmDelta(ctx context.Context, request DeltaRequest) error {
 	return nil
 }
 
-// acceptDelta adds a delta to the residual exactly once. Unless its round has closed or has an update already, the same
-// commit fills the outbox.
+// acceptDelta adds a delta to the residual exactly once. If its round needs an update of the member, the same commit
+// fills the outbox.
 func (a *agent) acceptDelta(request DeltaRequest) error {
 	for name, value := range map[string]float32{"scale": request.Scale, "step_seconds": request.StepSeconds} {
 		if value < 0 {
@@ -151,10 +151,14 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	}
 	var update *updateRequest
 	if view := a.view.Load(); next.Run.LastUpdateRound < request.Round {
-		if view == nil || (view.Run == run.ID && view.Version == task.Descriptor.BaseVersion && view.RoundOpen) {
-			update = &updateRequest{&task.Descriptor, task.Weight}
-		} else {
+		switch {
+		case view != nil && (view.Run != run.ID || view.Version != task.Descriptor.BaseVersion || !view.RoundOpen):
 			next.Run.MissedCount++
+		case view != nil && view.Member.IsStandby:
+			next.Run.StandbyRound = request.Round
+			next.Run.MissedCount++
+		default:
+			update = &updateRequest{&task.Descriptor, task.Weight}
 		}
 	}
 	change := residualChange{changeHeader: changeHeader{Decay: record.Decay, Gain: record.Gain, Scale: request.Scale}, delta: delta}
@@ -175,7 +179,7 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 		return err
 	}
 	duration := time.Since(startTime)
-	a.logger.Info("delta accepted", "round", request.Round, "sequence", task.Sequence, "is_late", update == nil, "seconds", duration.Seconds())
+	a.logger.Info("delta accepted", "round", request.Round, "sequence", task.Sequence, "has_update", update != nil, "seconds", duration.Seconds())
 	// A pipelined trainer is late whenever a step is longer than a round, which no earlier plan would prevent.
 	if trainingEnd := a.trainingEnd.Swap(nil); trainingEnd != nil && a.trainer.getProfile().Mode != ModePipelined {
 		duration = max(duration, time.Since(*trainingEnd))

@@ -171,6 +171,7 @@ func TestKeyChangeWithAPendingOutboxLogsNoRefusal(t *testing.T) {
 	cluster.createRun(func(settings *protocol.RunSettings) { settings.QuorumPercent, settings.TrainingSeconds = 50, 0 })
 	leaveOutbox := func() {
 		task := m.waitForTask()
+		m.waitForStatus("the round needs the member", func(status member.Status) bool { return status.Round == task.Round && !status.IsStandby })
 		proxy.dropConnections()
 		m.deltaSeeds[task.Round] = m.writeDelta(task, 0)
 		m.submitDeltaOffline(task)

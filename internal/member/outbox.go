@@ -46,7 +46,7 @@ func (a *agent) selectUpload(view *timedView) *createdUpdate {
 	return current.Run.getDueUpdate(view.View.View, a.key)
 }
 
-// uploadOutbox sends the outbox at once. The replica keeps it until the round's submission order decides it.
+// uploadOutbox sends the outbox at once. The replica answers once the update is saved or stale.
 func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
 	outbox := a.selectUpload(view)
 	if outbox == nil {
@@ -80,7 +80,7 @@ func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
 		if errors.Is(context.Cause(uploadContext), errSendingBlocked) {
 			a.updateTimer.Reset(holdRetryInterval)
 		} else if view.Round != nil {
-			a.planner.RecordInterruptedUpload(view.Round.Plan.ByteLimit, time.Since(startTime))
+			a.cluster.SetLeadTime(a.planner.RecordInterruptedUpload(view.View, time.Since(startTime)))
 		}
 		return ctx.Err()
 	}
@@ -89,7 +89,7 @@ func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
 	}
 	a.onStep("upload.after_receipt")
 	if view.Round != nil {
-		a.planner.RecordUpload(view.Round.Plan.ByteLimit, result.TransferTime)
+		a.cluster.SetLeadTime(a.planner.RecordUpload(view.View, result.TransferTime))
 	}
 	receipt := result.Receipt
 	if receipt.Outcome != protocol.OutcomeSaved && receipt.Outcome != protocol.OutcomeStale {

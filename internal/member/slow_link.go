@@ -172,7 +172,7 @@ func (a *agent) recordDownload(byteCount int64, duration time.Duration) {
 	view, requiredMbit := a.view.Load(), 0.0
 	if round, expiredCount := view.Round, view.Member.ExpiredReservations; round != nil && expiredCount >= protocol.LateMemberThreshold && !a.needsLongerRounds.Load() {
 		remedy := "use a faster machine, or ask the operator to raise training_seconds"
-		if transferSeconds := (duration + a.planner.GetLeadTime(round.Plan.ByteLimit)).Seconds(); transferSeconds > round.RoundSeconds {
+		if transferSeconds := (duration + a.planner.GetLeadTime(view.View)).Seconds(); transferSeconds > round.RoundSeconds {
 			requiredMbit = computeRequiredMbit(min(float64(byteCount)/duration.Seconds(), (float64(byteCount)+float64(round.Plan.ByteLimit))/transferSeconds))
 			remedy = fmt.Sprintf("use a faster link, or ask the operator to lower slowest_link_mbit to %g", requiredMbit)
 		}

@@ -56,6 +56,8 @@ type runState struct {
 	Update           *createdUpdate  `json:"update,omitempty"`
 	LastUpdateRound  uint32          `json:"last_update_round"`
 	LastSavedRound   uint32          `json:"last_saved_round"`
+	// StandbyRound is the round of the last delta if the member was on standby, until an update is taken.
+	StandbyRound uint32 `json:"standby_round,omitzero"`
 	// IsOutboxUnsent holds from the creation of the outbox until an upload is about to send its last byte.
 	IsOutboxUnsent bool `json:"is_outbox_unsent,omitzero"`
 	// SavedUpdate is the last saved update that Update has held. It is only reported.
@@ -131,6 +133,11 @@ func (r *runState) getOpenTask() *issuedTask {
 // isDeltaUnsent reports whether the last delta is in the residual, but in neither the outbox nor a saved update.
 func (r *runState) isDeltaUnsent() bool {
 	return r.Residual != nil && r.SavedSequence < r.AcceptedSequence && (r.Update == nil || r.Update.Sequence < r.AcceptedSequence)
+}
+
+// hasStandbyDelta reports whether the residual has the delta of round, and only a call for substitutes would send it.
+func (r *runState) hasStandbyDelta(round uint32) bool {
+	return r.Residual != nil && r.StandbyRound == round
 }
 
 // hasStepAhead reports whether the start point differs from the version.

@@ -53,6 +53,8 @@ type Status struct {
 	// Round is the cluster's current round, or 0 between rounds.
 	Round     uint32 `json:"round"`
 	RoundOpen bool   `json:"round_open"`
+	// IsStandby is true while the open round does not need an update of the member.
+	IsStandby bool `json:"standby"`
 	// Readiness is what the agent reports to the cluster.
 	Readiness protocol.Readiness `json:"readiness"`
 	Withdrawn bool               `json:"withdrawn"`
@@ -137,7 +139,7 @@ func (a *agent) getStatus() Status {
 	}
 	if view != nil {
 		status.MemberState, status.RunState, status.RoundOpen, status.Withdrawn = view.Member.State, view.RunState, view.RoundOpen, view.Member.Withdrawn
-		if view.Round != nil {
+		if status.IsStandby = view.Member.IsStandby; view.Round != nil {
 			status.Round = view.Round.Round
 		}
 		next := a.describeTask(view, current, a.trainer.getProfile().Mode)

@@ -117,7 +117,7 @@ func (a *agent) describeTask(view *timedView, current *state, mode TrainerMode) 
 	}
 	if view.RunState != protocol.RunFinished {
 		// With at most one delta after the recorded mark, an old copy cannot overtake the original's generation.
-		if !isRoundAvailable(run, view) || a.isMarkUnrecorded(current) {
+		if !isRoundAvailable(run, view) || run.hasStandbyDelta(view.Round.Round) || a.isMarkUnrecorded(current) {
 			return nil
 		}
 		task.ID, task.State, task.Round = formatTaskID(run.ID, view.Round.Round, task.Sequence), TaskTrain, view.Round.Round

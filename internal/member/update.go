@@ -83,7 +83,10 @@ func (a *agent) changeResidual(run *runState, residual *sharedVector, change res
 	var err error
 	if request != nil {
 		run.Update, err = a.createUpdate(run, values, request)
-		run.LastUpdateRound, run.IsOutboxUnsent = request.descriptor.Round, true
+		if run.StandbyRound == request.descriptor.Round { // The outcome of this update decides.
+			run.MissedCount--
+		}
+		run.LastUpdateRound, run.StandbyRound, run.IsOutboxUnsent = request.descriptor.Round, 0, true
 	}
 	return errors.Join(err, group.Wait())
 }

@@ -17,26 +17,22 @@ const MaximumVersionLag = 1
 
 const (
 	// sampleCount is the window of each median. One failover or paused trainer therefore changes no estimate.
-	sampleCount = 5
-	// initialSecondsPerByte, 5 Mbit/s, applies until an upload has been measured.
-	initialSecondsPerByte = 8 / 5e6
+	sampleCount     = 5
+	bytesPerMegabit = 125_000
 	// minimumTrainingFraction of training_seconds is left to a member that cannot meet the target.
 	minimumTrainingFraction = 0.1
-	// initialBackoff is the share of its training time that a member gives up after it has missed one reservation.
+	// initialBackoff is the share of its training time that a member gives up after its first timeout.
 	initialBackoff = 0.125
-	// graceFraction of a round is how long an upload waits for a late delta. Reservations last a tenth beyond the target.
-	graceFraction = 0.03
+	// deltaWaitFraction of a round is how long an upload waits for a late delta. The timeout is a tenth after the target.
+	deltaWaitFraction = 0.03
+	// leadTimeMargin covers what a member cannot measure: the delay of its view, and the commit of its update.
+	leadTimeMargin = 1.5
 )
 
 // Planner holds one member's measurements. Its zero value is ready, and it is safe for concurrent use.
 type Planner struct {
 	mutex                             sync.Mutex
 	submissionSeconds, secondsPerByte window
-	// lastRound was planned last, after missedCount consecutive planned rounds without a saved update.
-	lastRound   protocol.Descriptor
-	missedCount int
-	// hasUploaded is true if an upload was completed since lastRound was first planned.
-	hasUploaded bool
 }
 
 // RecordSubmission records the time from the planned end of training until the update was ready to be sent.
@@ -46,64 +42,60 @@ func (p *Planner) RecordSubmission(duration time.Duration) {
 	p.submissionSeconds.addSample(max(0, duration.Seconds()))
 }
 
-// RecordUpload records the transfer time of an update in a round with the given byte limit. It uses the limit and not the
-// update's size, because the latency of a nearly empty update would look like a slow link.
-func (p *Planner) RecordUpload(byteLimit int, duration time.Duration) {
+// RecordUpload records the transfer time of an update in the round of view, and returns the lead time to report. It uses the
+// byte limit and not the update's size, because the latency of a nearly empty update would look like a slow link.
+func (p *Planner) RecordUpload(view client.View, duration time.Duration) time.Duration {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.hasUploaded = true
-	p.secondsPerByte.addSample(max(0, duration.Seconds()) / float64(max(1, byteLimit)))
+	p.secondsPerByte.addSample(max(0, duration.Seconds()) / float64(max(1, view.Round.Plan.ByteLimit)))
+	p.mutex.Unlock()
+	return time.Duration(leadTimeMargin * float64(p.GetLeadTime(view)))
 }
 
-// RecordInterruptedUpload records an upload that its round's publication ended after duration. A link that is too slow
-// for the estimate would otherwise never complete an upload, and so never be measured.
-func (p *Planner) RecordInterruptedUpload(byteLimit int, duration time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.secondsPerByte.addSample(max(p.secondsPerByte.getMedian(initialSecondsPerByte), 2*duration.Seconds()/float64(max(1, byteLimit))))
+// RecordInterruptedUpload is RecordUpload for an upload that its round's publication ended after duration. A link that is
+// too slow for the estimate would otherwise never complete an upload, and so never be measured.
+func (p *Planner) RecordInterruptedUpload(view client.View, duration time.Duration) time.Duration {
+	return p.RecordUpload(view, max(p.getUploadTime(view), 2*duration))
 }
 
-// GetLeadTime returns the expected time from the end of training to the end of the upload.
-func (p *Planner) GetLeadTime(byteLimit int) time.Duration {
+// getUploadTime assumes slowest_link_mbit until an upload has been measured.
+func (p *Planner) getUploadTime(view client.View) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return protocol.ConvertSeconds(p.submissionSeconds.getMedian(0) + float64(byteLimit)*p.secondsPerByte.getMedian(initialSecondsPerByte))
+	return protocol.ConvertSeconds(float64(view.Round.Plan.ByteLimit) * p.secondsPerByte.getMedian(1/(bytesPerMegabit*view.SlowestLinkMbit)))
+}
+
+// GetLeadTime returns the expected time from the end of training to the end of the upload in the round of view.
+func (p *Planner) GetLeadTime(view client.View) time.Duration {
+	uploadTime := p.getUploadTime(view)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return protocol.ConvertSeconds(p.submissionSeconds.getMedian(0)) + uploadTime
 }
 
 // PlanUpload returns the time until an update must be taken from the residual even without a delta, or at most 0.
 func (p *Planner) PlanUpload(view client.View, viewAge time.Duration) time.Duration {
-	margin := (graceFraction - p.computeBackoff(view)) * view.Round.TrainingSeconds
-	return protocol.ConvertSeconds(view.TargetSeconds+margin) - viewAge - p.GetLeadTime(view.Round.Plan.ByteLimit)
+	margin := (deltaWaitFraction - computeBackoff(view)) * view.Round.TrainingSeconds
+	return protocol.ConvertSeconds(view.TargetSeconds+margin) - viewAge - p.GetLeadTime(view)
 }
 
 // PlanTraining returns the training time in the open round of view, which arrived viewAge ago.
 func (p *Planner) PlanTraining(view client.View, viewAge time.Duration) time.Duration {
-	leadTime, budget := p.GetLeadTime(view.Round.Plan.ByteLimit), protocol.ConvertSeconds(view.Round.TrainingSeconds)
+	leadTime, budget := p.GetLeadTime(view), protocol.ConvertSeconds(view.Round.TrainingSeconds)
 	if untilTarget := protocol.ConvertSeconds(view.TargetSeconds) - viewAge; untilTarget > 0 && budget > 0 {
 		budget = max(untilTarget-leadTime, protocol.ConvertSeconds(minimumTrainingFraction*view.Round.TrainingSeconds))
 	}
-	budget = time.Duration(float64(budget) * (1 - p.computeBackoff(view)))
+	budget = time.Duration(float64(budget) * (1 - computeBackoff(view)))
 	untilDeadline := max(protocol.ConvertSeconds(view.RemainingSeconds)-viewAge, time.Millisecond)
 	return min(budget, max(untilDeadline*9/10-leadTime, untilDeadline/2))
 }
 
-// computeBackoff returns the share of the training time to give up. It doubles with each missed reservation, so a member
-// whose delays the medians do not predict is still saved within a few rounds.
-func (p *Planner) computeBackoff(view client.View) float64 {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	round := *view.Round
-	if round.Run != p.lastRound.Run || view.Member.LastSavedRound >= p.lastRound.Round {
-		p.missedCount = 0
-	} else if round.Round != p.lastRound.Round && (!p.hasUploaded || round.Progress != p.lastRound.Progress) {
-		p.missedCount++ // Unless the round, which then made no progress, had this member's update and too few others.
-	}
-	p.lastRound, p.hasUploaded = round, p.hasUploaded && round.Round == p.lastRound.Round
-	regularCount := (round.RosterCount - 1) / max(1, round.QuorumCount) // Members share the quorum's slots.
-	if p.missedCount <= regularCount || round.LocalSteps > 0 {
+// computeBackoff returns the share of the training time to give up. It doubles with each timeout, so a member whose delays
+// the medians do not predict is still saved within a few rounds.
+func computeBackoff(view client.View) float64 {
+	if view.Member.ExpiredReservations == 0 || view.Round.LocalSteps > 0 {
 		return 0
 	}
-	return min(1, math.Ldexp(initialBackoff, p.missedCount-regularCount-1))
+	return min(1, math.Ldexp(initialBackoff, view.Member.ExpiredReservations-1))
 }
 
 // IsPipelined reports whether members train during the transfers of round. A private round is planned from its task.

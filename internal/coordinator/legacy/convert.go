@@ -15,7 +15,6 @@ func (s *State) ConvertState() (*round.State, error) {
 	}
 	var evaluations []round.Evaluation
 	for _, run := range s.Runs {
-		run.convertAdvisoryOrder()
 		evaluations = append(evaluations, run.convertEvaluation())
 	}
 	s.convertScreening()
@@ -32,13 +31,6 @@ func (s *State) ConvertState() (*round.State, error) {
 		run.Evaluation = evaluations[index]
 	}
 	return converted, nil
-}
-
-// convertAdvisoryOrder removes the order of a round of BaseFormatVersion, which reserves no slot.
-func (r *Run) convertAdvisoryOrder() {
-	if r.Round != nil && !r.Round.Reservations.IsEnforced {
-		clear(r.Round.Reservations.Awaited)
-	}
 }
 
 // IsEarlierFormat reports whether content is a snapshot or a command that this package reads.

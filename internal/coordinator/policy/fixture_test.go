@@ -50,7 +50,7 @@ func newConsortium(t *testing.T, memberCount int) *consortium {
 }
 
 func (c *consortium) planRound(run *round.Run) round.Opening {
-	return round.NewOpening(c.state, run, policy.PlanRound(c.state, run, 0, func(settings recipe.Settings, state recipe.State, input recipe.RoundInput) protocol.Plan {
+	return round.NewOpening(c.state, run, policy.PlanRound(c.state, run, 0, digest.ComputeSHA256(fmt.Append(nil, run.GetVersion())), func(settings recipe.Settings, state recipe.State, input recipe.RoundInput) protocol.Plan {
 		c.input = input
 		if c.recipe != nil {
 			return c.recipe(settings, state, input)
@@ -85,6 +85,7 @@ func (c *consortium) preparePublication(closeTime time.Duration) *round.Command 
 	command.Correction = policy.PlanCorrection(c.run)
 	if len(c.run.Round.Saved) > 0 {
 		command.Delta = protocol.BlobReference{Digest: digest.ComputeSHA256(fmt.Append(nil, command.Round)), Size: deltaSize}
+		command.Publication.SavedCount = len(c.run.Round.Saved)
 	}
 	command.Opening = c.planRound(c.run.PreviewVersion(command))
 	return &round.Command{Publish: command}

@@ -13,8 +13,10 @@ import (
 // journal/round-length.md has the reasons for these values.
 const (
 	bytesPerMegabit = 125_000
-	// latencySeconds covers the costs of a round other than its transfers.
-	latencySeconds = 1
+	// plannedClockLatencySeconds is the time from a close to the next opening on the planned clock, which measures nothing.
+	plannedClockLatencySeconds = 1
+	// shortestTrainingSeconds bounds the rate of versions of a small adapter.
+	shortestTrainingSeconds = 1
 	// firstDeltaUpdateCount is the assumed size of a delta, in updates, so that round 1 trains as long as the later ones.
 	firstDeltaUpdateCount = 4
 	// largestDeltaShare is the share of a round that its delta may take on the slowest supported link. The rest lets a
@@ -51,7 +53,7 @@ func computeRoundLength(run *round.Run, next *round.Round) (trainingSeconds, rou
 	}
 	transferSeconds := getTransferSeconds(run, uploadSize+deltaSize)
 	isFixed := hasFixedSteps(run)
-	longestSeconds := settings.DeadlineSeconds * latestExpiryPercent / reservationPercent
+	longestSeconds := settings.DeadlineSeconds * latestTimeoutPercent / timeoutPercent
 	switch trainingSeconds = settings.TrainingSeconds; {
 	case trainingSeconds > 0:
 	case isFixed:
@@ -63,7 +65,11 @@ func computeRoundLength(run *round.Run, next *round.Round) (trainingSeconds, rou
 		} else { // In the other rounds a member sends from its residual, which the partitions' turns need.
 			stepSeconds /= pipelinedRoundsPerStep
 		}
-		trainingSeconds = min(max(transferSeconds+latencySeconds, stepSeconds), longestSeconds)
+		measuredSeconds := max(transferSeconds, run.LeadTimes.Median.Seconds())
+		if settings.PlannedClock {
+			measuredSeconds = transferSeconds + plannedClockLatencySeconds
+		}
+		trainingSeconds = min(max(shortestTrainingSeconds, measuredSeconds, stepSeconds), longestSeconds)
 	}
 	if roundSeconds = trainingSeconds + transferSeconds; settings.Overlap && !isFixed {
 		roundSeconds = max(trainingSeconds, transferSeconds)

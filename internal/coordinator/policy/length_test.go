@@ -9,6 +9,7 @@ import (
 
 	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
 	"sparsemerge/internal/platform/config"
@@ -20,13 +21,15 @@ func TestTheRoundLengthFollowsTheTransfersTheStepsAndTheSettings(t *testing.T) {
 		stepSeconds                   float32
 		trainingSeconds, roundSeconds float64
 	}{
-		{"", 1, 13, 13},
+		{"", 1, 12, 12.5},
 		{"", 40, 20, 20},
+		{"planned_clock = true", 1, 13, 13},
 		{"deadline_seconds = 110", 1000, 90, 90},
-		{"slowest_link_mbit = 60", 1, 2, 2},
+		{"slowest_link_mbit = 30", 1, 2, 2 + 1.0/12},
+		{"slowest_link_mbit = 600", 1, 1, 1},
 		{"training_seconds = 30", 40, 30, 30},
 		{"training_seconds = 5", 1, 5, 12.5},
-		{"overlap = false", 1, 13, 25},
+		{"overlap = false", 1, 12, 24},
 		{"overlap = false", 10, 40, 52},
 		{"local_steps = 8", 1, 60, 72},
 		{"privacy.epsilon = 8", 0, 60, 72},
@@ -40,6 +43,20 @@ func TestTheRoundLengthFollowsTheTransfersTheStepsAndTheSettings(t *testing.T) {
 			descriptor := c.run.Round.Descriptor
 			require.InDeltaSlice(t, []float64{test.trainingSeconds, test.roundSeconds}, []float64{descriptor.TrainingSeconds, descriptor.RoundSeconds}, 1e-6, test.setting)
 		}
+	}
+}
+
+func TestTheRoundLengthAndTheTimeoutFollowTheMeasuredLeadTimes(t *testing.T) {
+	for _, test := range []struct{ medianSeconds, longestSeconds, roundSeconds, timeoutSeconds float64 }{
+		{0.1, 0.2, 1, 1.1}, {0.1, 2, 1, 2.2}, {0.1, 1000, 1, 3.3}, {4, 5, 4, 5.5}, {4, 1000, 4, 8.8},
+	} {
+		c := newConsortium(t, 10)
+		c.run.Settings.SlowestLinkMbit = 1000
+		c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{LeadTimes: &round.LeadTimes{
+			Median: protocol.ConvertSeconds(test.medianSeconds), Longest: protocol.ConvertSeconds(test.longestSeconds),
+		}}})
+		next := c.openRound()
+		require.InDeltaSlice(t, []float64{test.roundSeconds, test.timeoutSeconds}, []float64{next.Descriptor.RoundSeconds, next.Uploaders.Timeout.Seconds()}, 1e-6)
 	}
 }
 
@@ -150,7 +167,7 @@ func TestEmptyRoundsAndTimeWithoutTrainersDoNotCountAsTrained(t *testing.T) {
 }
 
 func TestWaitingForMembersDoesNotUseUpTheDuration(t *testing.T) {
-	const roundTime = 13 * time.Second
+	const roundTime = 12500 * time.Millisecond
 	newRun := func() *consortium {
 		c := newConsortium(t, 8)
 		c.run.Settings.DurationSeconds = 180
@@ -180,7 +197,7 @@ func TestWaitingForMembersDoesNotUseUpTheDuration(t *testing.T) {
 		c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Present: []uint32{5}}})
 		c.commitTick(589 * time.Second)
 		c.trainRound(590 * time.Second)
-		require.Equal(t, (15+10)*time.Second, c.run.TrainedTime, "110% of the planned length, and the time since the return")
+		require.Equal(t, (14+10)*time.Second, c.run.TrainedTime, "110% of the planned length, and the time since the return")
 	})
 }
 
@@ -204,7 +221,7 @@ func TestAnOutageBeforeAPublicationIsNotTrainingTime(t *testing.T) {
 	c := newConsortium(t, 10)
 	for sinceClose, expected := range map[time.Duration]time.Duration{time.Second: time.Second, 40 * time.Second: 5 * time.Second, time.Hour: 5 * time.Second} {
 		run := *c.run
-		run.Round = policy.PlanRound(c.state, c.run, sinceClose, recipe.PlanRound)
+		run.Round = policy.PlanRound(c.state, c.run, sinceClose, digest.Digest{}, recipe.PlanRound)
 		require.Equal(t, expected, policy.ComputeTrainedTime(&run, run.Round.Elapsed), sinceClose)
 	}
 }

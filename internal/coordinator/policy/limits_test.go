@@ -158,8 +158,8 @@ func TestASilentMemberDelaysAnEmptyRoundOnlyUntilTheExpiry(t *testing.T) {
 	for _, member := range s.listRoster()[:6] {
 		s.state.ApplyCommand(&round.Command{Save: s.buildSave(member)})
 	}
-	s.commitTick(current.Reservations.Until)
+	s.commitTick(current.Uploaders.Timeout)
 	require.False(t, current.Closed)
-	s.commitTick(current.Reservations.Until + 1)
+	s.commitTick(current.Uploaders.Timeout + 1)
 	require.True(t, current.Closed)
 }

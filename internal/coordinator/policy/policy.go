@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
 )
@@ -16,8 +17,8 @@ import (
 type Recipe func(recipe.Settings, recipe.State, recipe.RoundInput) protocol.Plan
 
 // PlanRound returns the round that follows the newest version of run, or nil if none may open. sinceClose is the time
-// since the previous round closed, or 0 after a pause.
-func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, planLearning Recipe) *round.Round {
+// since the previous round closed, or 0 after a pause. key is the round's random secret.
+func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, key digest.Digest, planLearning Recipe) *round.Round {
 	members := listRoster(state, run)
 	if members == nil || run.Paused || run.Ending != "" || run.IsComplete() {
 		return nil
@@ -32,7 +33,7 @@ func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, pla
 			HasUnequalWeights: !settings.HasEqualWeights(),
 		},
 		// The period runs from close to close, but an outage before publication must not use up the next round.
-		Elapsed: min(sinceClose, run.GetDeadline()/10),
+		Elapsed: min(sinceClose, run.GetDeadline()/10), ChecksumKey: key,
 	}
 	next.IdleTime = max(0, next.Elapsed-OutageTimeout)
 	next.Roster, next.MinimumWeight = assignWeights(run, members)

@@ -3,6 +3,7 @@ package policy
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -10,92 +11,92 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-// journal/reserved-slots.md has the reasons for these values.
+// journal/selected-uploaders.md has the reasons for these values.
 const (
-	// reservationPercent is the length of a reservation, in percent of the round's.
-	reservationPercent = 110
-	// latestExpiryPercent of the deadline leaves the rest to the uploads of held members.
-	latestExpiryPercent = 90
-	// One in gracePeriod trained rounds has a grace time. Members cannot change that period, and each has three such
-	// rounds before its tenth miss.
-	gracePeriod = 3
+	// sparePercent of the quorum is selected beyond it.
+	sparePercent = 5
+	// timeoutPercent is the timeout of the selected members, in percent of the round's length or of the longest lead time.
+	timeoutPercent = 110
+	// latestTimeoutPercent of the deadline leaves the rest to the uploads of substitutes.
+	latestTimeoutPercent = 90
+	// A minority's reports count up to minorityLeadTimeLimit, or up to leadTimeSpread times the median.
+	minorityLeadTimeLimit = 3 * time.Second
+	leadTimeSpread        = 2
 )
 
-// scheduleRound sets the target time of next, and reserves one slot of its quorum for each member that needs one. If
-// there are more such members than slots, they take turns.
+// scheduleRound sets the target time and the timeout of next, and selects its uploaders.
 func scheduleRound(run *round.Run, next *round.Round) {
-	length := min(protocol.ConvertSeconds(next.Descriptor.RoundSeconds), (getLatestExpiry(next)-next.Elapsed)*100/reservationPercent)
+	latestTimeout := next.GetDeadline() * latestTimeoutPercent / 100
+	length := min(protocol.ConvertSeconds(next.Descriptor.RoundSeconds), (latestTimeout-next.Elapsed)*100/timeoutPercent)
 	if run.Settings.LocalSteps == 0 {
 		next.Target = next.Elapsed + length
 	}
-	next.Reservations = round.Reservations{
-		Awaited: map[uint32]bool{}, Until: next.Elapsed + length*reservationPercent/100,
-		UploadTime: protocol.ConvertSeconds(getTransferSeconds(run, int64(next.Descriptor.Plan.ByteLimit))),
+	next.Uploaders = selectUploaders(run, next)
+	next.Uploaders.Timeout = latestTimeout
+	if !run.Settings.PlannedClock {
+		leadTime := min(run.LeadTimes.Longest, max(minorityLeadTimeLimit, leadTimeSpread*run.LeadTimes.Median))
+		next.Uploaders.Timeout = min(latestTimeout, next.Elapsed+max(length, leadTime)*timeoutPercent/100)
 	}
-	var candidates, absentCandidates []uint32
+}
+
+// selectUploaders takes the quorum, the spares, and as many members as were recently late, from the front of the queue.
+// It takes all in round 1 and after an empty round, whose successor needs every member's statistics.
+func selectUploaders(run *round.Run, next *round.Round) round.Uploaders {
+	quorumCount, version := next.Descriptor.QuorumCount, run.GetVersion()
+	uploaders := round.Uploaders{SpareCount: (quorumCount*sparePercent + 50) / 100}
+	selectedCount := quorumCount + uploaders.SpareCount + slices.Max(run.RecentLateCounts[:])
+	if run.LastPublication == nil || run.LastPublication.SavedCount == 0 {
+		selectedCount = len(next.Roster)
+	}
+	behindCount, overdueCount := 0, 0
+	for index, entry := range listQueue(run, next) {
+		if entry.lastSavedRound < version && behindCount < quorumCount+uploaders.SpareCount {
+			uploaders.Behind.AddMember(entry.member)
+			if behindCount++; entry.lastSavedRound+1 < version && overdueCount < quorumCount {
+				uploaders.Overdue.AddMember(entry.member)
+				overdueCount++
+			}
+		} else if index >= selectedCount {
+			continue
+		}
+		uploaders.Selected.AddMember(entry.member)
+	}
+	return uploaders
+}
+
+type queueEntry struct {
+	member, lastTurnRound, lastSavedRound uint32
+}
+
+// listQueue orders the roster by the members' last turns. An unused turn counts like a save, or members that never upload
+// would keep the first positions. Ties follow the round's secret key, so that no member can compute the others'
+// positions, and no member's turns coincide with the partition period.
+//
+// Absent members come last, because one may return before the plan is committed. The opening drops the others.
+func listQueue(run *round.Run, next *round.Round) []queueEntry {
+	var present, absent []queueEntry
 	for _, member := range slices.Sorted(maps.Keys(next.Roster)) {
-		switch participant := run.Participants[member]; {
-		case !needsReservation(run, participant):
-		case participant.IsAbsent:
-			absentCandidates = append(absentCandidates, member)
-		default:
-			candidates = append(candidates, member)
+		participant := run.Participants[member]
+		entry := queueEntry{member, max(participant.LastSavedRound, participant.LastTurnRound), participant.LastSavedRound}
+		if participant.IsAbsent {
+			absent = append(absent, entry)
+		} else {
+			present = append(present, entry)
 		}
 	}
-	// An unused reservation counts like a save. Otherwise members that never upload would keep the first positions.
-	getLastTurn := func(member uint32) uint32 {
-		participant := run.Participants[member]
-		return max(participant.LastSavedRound, participant.LastExpiredRound, participant.LastReservedRound)
-	}
-	slices.SortFunc(candidates, func(a, b uint32) int {
-		return cmp.Or(cmp.Compare(getLastTurn(a), getLastTurn(b)), cmp.Compare(run.Participants[a].LastSavedRound, run.Participants[b].LastSavedRound), cmp.Compare(a, b))
+	rand.New(rand.NewChaCha8(next.ChecksumKey)).Shuffle(len(present), func(i, j int) { present[i], present[j] = present[j], present[i] })
+	slices.SortStableFunc(present, func(a, b queueEntry) int {
+		return cmp.Or(cmp.Compare(a.lastTurnRound, b.lastTurnRound), cmp.Compare(a.lastSavedRound, b.lastSavedRound))
 	})
-	// A member may return before this decision is committed. The opening drops the slots of those that are still absent.
-	candidates = append(candidates, absentCandidates...)
-	for _, member := range candidates[:min(len(candidates), next.Descriptor.QuorumCount)] {
-		next.Reservations.Awaited[member] = true
-	}
-}
-
-// needsReservation is true for a member that missed the previous round. A member that has been too late
-// for a reservation also needs one while it is saved less often than the average: a round that closed without it would
-// leave it behind for several more. That excludes a pipelined trainer, which reports its step time: it does not fall
-// behind, and with long steps it has nothing new to send right after a save, so every round would last until the expiry.
-func needsReservation(run *round.Run, participant round.Participant) bool {
-	isBelowAverage := 100*participant.SavedCount < run.Settings.QuorumPercent*participant.EligibleCount
-	isPipelined := run.Settings.Overlap && run.Settings.LocalSteps == 0 && participant.Statistics.StepSeconds > 0
-	return participant.LastSavedRound < run.GetVersion() || (participant.LastExpiredRound > 0 && isBelowAverage && !isPipelined)
-}
-
-func getLatestExpiry(current *round.Round) time.Duration {
-	return current.GetDeadline() * latestExpiryPercent / 100
-}
-
-// computeExpiry returns the elapsed time at which the reservations of the open round expire. A late quorum, or a
-// reservation below latencySeconds, shows that the plan understates the round; the grace time is the sum of both errors.
-func computeExpiry(run *round.Run, elapsed time.Duration) time.Duration {
-	current, reservations := run.Round, run.Round.Reservations
-	if !current.HasQuorumArrived() || run.Settings.PlannedClock {
-		return getLatestExpiry(current)
-	}
-	expiry := reservations.Until
-	if (run.TrainedRoundCount+1)%gracePeriod == 0 {
-		lateness := max(0, cmp.Or(reservations.QuorumTime, elapsed)-reservations.Until)
-		graceTime := lateness + protocol.ConvertSeconds(max(0, latencySeconds-current.Descriptor.RoundSeconds*reservationPercent/100))
-		expiry += lateness + graceTime
-	}
-	return min(expiry, getLatestExpiry(current))
+	return append(present, absent...)
 }
 
 // GetNextEvent returns the elapsed time from which a tick does more than advance the time of the open round.
 func GetNextEvent(run *round.Run) time.Duration {
-	if run.Round.CountReservedSlots() == 0 {
+	if run.Round.HasTimedOut() {
 		return run.Round.GetDeadline()
 	}
-	if run.Round.HasQuorumArrived() && run.Round.Reservations.QuorumTime == 0 {
-		return run.Round.Reservations.Until // That tick measures the lateness.
-	}
-	return computeExpiry(run, 0)
+	return run.Round.Uploaders.Timeout
 }
 
 // PlanTick returns the tick of the open round at the elapsed time.
@@ -107,17 +108,14 @@ func PlanTick(run *round.Run, elapsed time.Duration) *round.Tick {
 		}
 	}
 	requiredCount := max(1, run.Round.Descriptor.MinimumUpdates)
-	if run.Round.Elapsed >= run.Round.Reservations.Until { // From then on, a round without a quorum in contact only waits.
+	if run.Round.HasTimedOut() { // From then on, a round without a quorum in contact only waits.
 		requiredCount = run.Round.Descriptor.QuorumCount
 	}
-	return &round.Tick{
-		Run: run.ID, Round: run.Round.Descriptor.Round, Elapsed: elapsed,
-		ExpiresReservations: elapsed >= computeExpiry(run, elapsed), IsIdle: presentCount < requiredCount,
-	}
+	return &round.Tick{Run: run.ID, Round: run.Round.Descriptor.Round, Elapsed: elapsed, IsIdle: presentCount < requiredCount}
 }
 
 // GetPreparationTimeout returns how long a minority of preparing members can delay first, which is round 1.
 func GetPreparationTimeout(run *round.Run, first *round.Round) time.Duration {
 	seconds := first.Descriptor.TrainingSeconds + getTransferSeconds(run, run.Retained.Checkpoints[0].Size+run.CoordinateMapSize)
-	return protocol.ConvertSeconds(seconds * reservationPercent / 100)
+	return protocol.ConvertSeconds(seconds * timeoutPercent / 100)
 }

@@ -1,8 +1,8 @@
 package policy_test
 
 import (
-	"fmt"
-	"maps"
+	"encoding/json"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -11,15 +11,99 @@ import (
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
-func TestReservationsFollowContactsThatCommitBetweenPlanningAndOpening(t *testing.T) {
+// listUploaders returns the members whose view asks for an update that has not arrived.
+func (c *consortium) listUploaders() []uint32 {
+	return slices.DeleteFunc(c.listRoster(), func(member uint32) bool {
+		view, _ := c.state.BuildView(c.state.GetMember(member), 0)
+		_, isPending := c.run.Round.Pending[member]
+		return view.Member.IsStandby || isPending || view.Member.LastSavedRound > view.Version
+	})
+}
+
+// runObedientRound lets all members but those that fail obey their views, in the order of their ids. It returns the number of
+// uploads, and whether the round needed substitutes.
+func (c *consortium) runObedientRound(isFailing func(member uint32) bool) (uploadCount int, hasSubstitutes bool) {
+	current := c.run.Round
+	uploaders := slices.DeleteFunc(c.listUploaders(), isFailing)
+	if c.submitUpdates(uploaders, 0); !current.Closed {
+		c.commitTick(current.Uploaders.Timeout)
+	}
+	if hasSubstitutes = !current.Closed; hasSubstitutes {
+		uploaders = append(uploaders, slices.DeleteFunc(c.listUploaders(), isFailing)...)
+		c.submitUpdates(uploaders, 0)
+	}
+	require.Len(c.t, current.Saved, current.Descriptor.QuorumCount)
+	c.state.ApplyCommand(c.preparePublication(current.Elapsed))
+	return len(uploaders), hasSubstitutes
+}
+
+func TestFewUploadsAreStaleAndEveryMemberIsSaved(t *testing.T) {
+	random, silentRound := rand.New(rand.NewPCG(1, 1)), uint32(10)
+	for name, test := range map[string]struct {
+		isFailing                func(member, round uint32) bool
+		expectedSubstituteRounds int
+	}{
+		"no failure":           {func(_, _ uint32) bool { return false }, 0},
+		"1% of uploads fail":   {func(_, _ uint32) bool { return random.IntN(100) == 0 }, 0},
+		"a tenth falls silent": {func(member, round uint32) bool { return member%10 == 0 && round >= silentRound }, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const roundCount = 50
+			c := newConsortium(t, 400)
+			c.openRound()
+			c.trainRound(time.Second)
+			totalUploadCount, substituteRoundCount := 0, 0
+			for range roundCount {
+				uploadCount, hasSubstitutes := c.runObedientRound(func(member uint32) bool { return test.isFailing(member, c.run.GetVersion()) })
+				if totalUploadCount += uploadCount; hasSubstitutes {
+					substituteRoundCount++
+				}
+			}
+			require.Greater(t, float64(240*roundCount)/float64(totalUploadCount), 0.9)
+			require.LessOrEqual(t, substituteRoundCount, test.expectedSubstituteRounds)
+			for member, participant := range c.run.Participants {
+				if member%10 != 0 {
+					require.LessOrEqual(t, participant.LongestMissedStreak, 4, "member %d", member)
+					require.GreaterOrEqual(t, participant.SavedCount, roundCount/3, "member %d", member)
+				}
+			}
+		})
+	}
+}
+
+func TestSubstitutesAreCalledOnceTooFewSelectedMembersRemain(t *testing.T) {
+	c := newConsortium(t, 100)
+	c.openRound()
+	c.trainRound(time.Second)
+	selected := c.listUploaders()
+	require.Len(t, selected, 63)
+	c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: selected[:3]}})
+	require.Equal(t, selected[3:], c.listUploaders())
+	tag := c.state.ComputeViewTag()
+	c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: selected[3:4]}})
+	require.Len(t, c.listUploaders(), 100)
+	require.NotEqual(t, tag, c.state.ComputeViewTag())
+}
+
+func TestSelectionOf4000MembersAddsUnder2500BytesToTheLog(t *testing.T) {
+	c := newConsortium(t, 4000)
+	c.openRound()
+	for range 3 {
+		c.trainRound(time.Second)
+	}
+	encoded, err := json.Marshal(c.run.Round.Uploaders)
+	require.NoError(t, err)
+	require.Less(t, len(encoded), 2500)
+}
+
+func TestPriorityFollowsContactsThatCommitBetweenPlanningAndOpening(t *testing.T) {
 	// Members 1 to quorumCount of 10 are saved in round 1. Members 7 and 8 are absent when round 2 is planned.
 	for name, test := range map[string]struct {
-		quorumCount     int
-		laterContacts   round.RecordContacts
-		expectedAwaited []uint32
+		quorumCount    int
+		laterContacts  round.RecordContacts
+		expectedBehind []uint32
 	}{
 		"no change":                            {6, round.RecordContacts{}, []uint32{9, 10}},
 		"departure":                            {6, round.RecordContacts{Absent: []uint32{9}}, []uint32{10}},
@@ -35,24 +119,8 @@ func TestReservationsFollowContactsThatCommitBetweenPlanningAndOpening(t *testin
 			publication := c.preparePublication(time.Second)
 			c.state.ApplyCommand(&round.Command{RecordContacts: &test.laterContacts})
 			c.state.ApplyCommand(publication)
-			require.Equal(t, test.expectedAwaited, slices.Sorted(maps.Keys(c.run.Round.Reservations.Awaited)))
+			require.Equal(t, test.expectedBehind, c.run.Round.Uploaders.Behind.ListMembers())
 		})
-	}
-}
-
-func TestOnlyABlockingTrainerKeepsItsReservationAfterASave(t *testing.T) {
-	for stepSeconds, isExpected := range map[float32]bool{0: true, 20: false} {
-		c := newConsortium(t, 10)
-		c.run.Settings.Overlap = true
-		c.openRound()
-		for range 2 { // Member 10 misses round 1, and lets its reservation of round 2 expire.
-			c.submitUpdates(c.listRoster()[:9], stepSeconds)
-			c.publishAtDeadline()
-		}
-		c.submitUpdates(append([]uint32{10}, c.listRoster()[:9]...), stepSeconds)
-		c.publishAtDeadline()
-		require.Equal(t, c.run.GetVersion(), c.run.Participants[10].LastSavedRound)
-		require.Equal(t, isExpected, c.run.Round.Reservations.Awaited[10], "step_seconds %v", stepSeconds)
 	}
 }
 
@@ -60,33 +128,21 @@ func TestOnlyABlockingTrainerKeepsItsReservationAfterASave(t *testing.T) {
 func (c *consortium) closeRoundWithSilentMember(quorumShare float64) float64 {
 	length := c.run.Round.Descriptor.RoundSeconds
 	elapsed := protocol.ConvertSeconds(quorumShare * length)
-	for c.commitTick(elapsed); !c.run.Round.Closed; c.submitUpdates(c.listRoster()[:9], 0) {
-		for _, member := range c.listRoster()[:9] {
-			c.state.ApplyCommand(&round.Command{RecordDeferral: &round.RecordDeferral{Round: c.run.GetVersion() + 1, Member: member}})
-		}
-		c.commitTick(elapsed)
+	c.commitTick(elapsed)
+	for c.submitUpdates(c.listRoster()[:9], 0); !c.run.Round.Closed; c.commitTick(elapsed) {
 		elapsed += protocol.ConvertSeconds(length / 100)
 	}
 	c.state.ApplyCommand(c.preparePublication(elapsed))
 	return elapsed.Seconds() / length
 }
 
-func TestASilentMemberDelaysALateQuorumByAtMostATenth(t *testing.T) {
-	listLengths := func(quorumShare float64) (shares []float64) {
+func TestASilentMemberDelaysOnlyAPunctualQuorumAndByAtMostATenth(t *testing.T) {
+	for quorumShare, expected := range map[float64]float64{1: 1.1, 1.65: 1.65} {
 		c := newConsortium(t, 10)
 		c.openRound()
+		c.closeRoundWithSilentMember(quorumShare)
 		for range 6 {
-			shares = append(shares, c.closeRoundWithSilentMember(quorumShare))
+			require.InDelta(t, expected, c.closeRoundWithSilentMember(quorumShare), 0.025)
 		}
-		return shares
 	}
-	require.InDelta(t, 1.1, slices.Max(listLengths(1)), 0.025)
-	const quorumShare = 1.65
-	shares := listLengths(quorumShare)
-	require.InDeltaSlice(t, []float64{quorumShare, quorumShare, quorumShare, quorumShare}, []float64{shares[0], shares[1], shares[3], shares[4]}, 0.025)
-	var err error
-	if longest := slices.Max(shares); longest > 1.1*quorumShare {
-		err = fmt.Errorf("the quorum arrived at %g times the planned length, and a round lasted %.2f times", quorumShare, longest)
-	}
-	knownbug.ExpectFailure(t, "While the quorum is late, a silent member doubles that lateness in every third round", err)
 }

@@ -33,14 +33,13 @@ type Command struct {
 	RecordContacts *RecordContacts `json:"record_contacts,omitempty"`
 	Withdraw       *Withdraw       `json:"withdraw,omitempty"`
 
-	CreateRun      *CreateRun      `json:"create_run,omitempty"`
-	ControlRun     *ControlRun     `json:"control_run,omitempty"`
-	UpdateRun      *UpdateRun      `json:"update_run,omitempty"`
-	OpenRound      *OpenRound      `json:"open_round,omitempty"`
-	Save           *Save           `json:"save,omitempty"`
-	RecordDeferral *RecordDeferral `json:"hold,omitempty"`
-	Tick           *Tick           `json:"tick,omitempty"`
-	Publish        *Publish        `json:"publish,omitempty"`
+	CreateRun  *CreateRun  `json:"create_run,omitempty"`
+	ControlRun *ControlRun `json:"control_run,omitempty"`
+	UpdateRun  *UpdateRun  `json:"update_run,omitempty"`
+	OpenRound  *OpenRound  `json:"open_round,omitempty"`
+	Save       *Save       `json:"save,omitempty"`
+	Tick       *Tick       `json:"tick,omitempty"`
+	Publish    *Publish    `json:"publish,omitempty"`
 
 	AddCheckpoint *AddCheckpoint `json:"add_checkpoint,omitempty"`
 	AddKeyframe   *AddKeyframe   `json:"add_keyframe,omitempty"`
@@ -100,7 +99,6 @@ func (c *Command) getOperation() operation {
 		operation operation
 	}{
 		{c.Save != nil, c.Save},
-		{c.RecordDeferral != nil, c.RecordDeferral},
 		{c.Tick != nil, c.Tick},
 		{c.Evaluate != nil, c.Evaluate},
 		{c.Invite != nil, c.Invite},

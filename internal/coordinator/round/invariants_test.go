@@ -64,7 +64,7 @@ func newSimulationWithSettings(seed uint64, settings protocol.RunSettings, minim
 }
 
 func (s *simulation) publishRound() {
-	command := &round.Publish{Round: s.run.Round.Descriptor.Round}
+	command := &round.Publish{Round: s.run.Round.Descriptor.Round, Publication: protocol.Publication{SavedCount: len(s.run.Round.Saved)}}
 	preview := s.run.PreviewVersion(command)
 	command.Opening = round.NewOpening(s.state, preview, planRound(s.state, preview, 0))
 	s.state.ApplyCommand(&round.Command{Publish: command})
@@ -79,7 +79,9 @@ func (s *simulation) submitAt(elapsed time.Duration, members []uint32, entryCoun
 			Round: number, Member: member, Weight: s.run.Round.Roster[member], PreviousRound: s.run.Participants[member].LastSavedRound,
 			Update: round.SavedUpdate{Digest: computeDigest(member)}, EntryCount: entryCounts[member],
 		}}
-		recordDeferral(s.state, command, s.state.ApplyCommand(command))
+		if result := s.state.ApplyCommand(command); result.Outcome == protocol.OutcomeSaved && s.run.Participants[member].LastSavedRound != number {
+			panic(fmt.Sprintf("member %d got the outcome saved, but round %d has not saved it", member, number))
+		}
 	}
 }
 
@@ -140,12 +142,13 @@ func TestHostileMembersNeitherExcludeNorExposeNorDelayHonestOnes(t *testing.T) {
 	}
 }
 
-// Inclusion when the honest members need 2 to 4 times the cycle that the settings imply, and a quarter uploads at once.
+// Inclusion when the honest members need and report 2 to 4 times the cycle that the settings imply, and a quarter uploads at once.
 func TestMembersAreIncludedWhenTheQuorumIsSlowerThanTheSettings(t *testing.T) {
 	for seed := range uint64(30) {
 		s := newSimulation(seed)
 		s.run.Settings.QuorumPercent = 60
 		order := s.random.Perm(len(s.behaviours))
+		s.run.LeadTimes = round.LeadTimes{Median: 3 * simulatedCycle, Longest: 4 * simulatedCycle}
 		for range 20 {
 			current, entryCounts := s.run.Round, map[uint32]int{}
 			var arrived []uint32
@@ -177,7 +180,8 @@ func TestMemberIsIncludedWhenTheCycleIsShorterThanItsLatency(t *testing.T) {
 	for _, member := range members {
 		entryCounts[member] = testPlan.EntryLimit
 	}
-	const latency = 900 * time.Millisecond
+	const latency = 2900 * time.Millisecond
+	s.run.LeadTimes.Longest = latency
 	for range 40 {
 		current := s.run.Round
 		s.submitAt(time.Millisecond, members[1:], entryCounts)
@@ -186,15 +190,16 @@ func TestMemberIsIncludedWhenTheCycleIsShorterThanItsLatency(t *testing.T) {
 		require.True(t, current.Closed)
 		s.publishRound()
 	}
-	require.Equal(t, 2, s.run.Participants[members[0]].LongestMissedStreak)
+	require.LessOrEqual(t, s.run.Participants[members[0]].LongestMissedStreak, 2)
 }
 
-// Round close: three members that fall silent one after another extend only every third round.
-func TestAMinorityExtendsAtMostEveryThirdRound(t *testing.T) {
-	for name, test := range map[string]struct{ cycle, quorumTime, ordinary, extended time.Duration }{
-		"punctual quorum": {time.Minute, time.Minute, 66 * time.Second, 66 * time.Second},
-		"late quorum":     {time.Minute, 100 * time.Second, 100 * time.Second, 134 * time.Second},
-		"short cycle":     {100 * time.Millisecond, time.Millisecond, 110 * time.Millisecond, time.Second},
+// Round close: three members that fall silent one after another delay no round beyond its timeout.
+func TestAMinorityDelaysNoRoundBeyondItsTimeout(t *testing.T) {
+	for name, test := range map[string]struct{ cycle, quorumTime, reportedLeadTime, expected time.Duration }{
+		"punctual quorum":           {time.Minute, time.Minute, time.Hour, 66 * time.Second},
+		"late quorum":               {time.Minute, 100 * time.Second, time.Hour, 100 * time.Second},
+		"short cycle":               {100 * time.Millisecond, time.Millisecond, 0, 110 * time.Millisecond},
+		"short cycle, false report": {100 * time.Millisecond, time.Millisecond, time.Hour, 3300 * time.Millisecond},
 	} {
 		s := newSimulation(1)
 		s.run.Settings.QuorumPercent, s.run.Settings.TrainingSeconds, s.run.Settings.SlowestLinkMbit = 60, test.cycle.Seconds(), 1e6
@@ -202,6 +207,7 @@ func TestAMinorityExtendsAtMostEveryThirdRound(t *testing.T) {
 		for _, member := range members {
 			entryCounts[member] = testPlan.EntryLimit
 		}
+		s.run.LeadTimes.Longest = test.reportedLeadTime
 		s.submitAt(time.Millisecond, members[1:], entryCounts)
 		for number := 2; number < 40; number++ {
 			s.publishRound()
@@ -210,11 +216,7 @@ func TestAMinorityExtendsAtMostEveryThirdRound(t *testing.T) {
 			for elapsed := test.quorumTime; !current.Closed; elapsed = max(policy.GetNextEvent(s.run), current.Elapsed+1) {
 				s.submitAt(elapsed, uploading, entryCounts)
 			}
-			expected := test.ordinary
-			if number%3 == 0 {
-				expected = test.extended
-			}
-			require.InDelta(t, expected.Seconds(), current.Elapsed.Seconds(), 0.001, "%s, round %d", name, number)
+			require.LessOrEqual(t, current.Elapsed, test.expected+time.Millisecond, "%s, round %d", name, number)
 		}
 	}
 }

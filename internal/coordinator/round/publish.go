@@ -74,6 +74,7 @@ func (r *Run) PreviewVersion(command *Publish) *Run {
 
 func (r *Run) addVersion(command *Publish) {
 	r.countParticipation(r.Round)
+	r.RecentLateCounts[int(command.Round)%len(r.RecentLateCounts)] = r.Round.Uploaders.LateCount
 	if len(r.Round.Saved) > 0 {
 		r.TrainedRoundCount++
 		if r.TrainedTime += command.TrainedTime; command.TrainedTime > 0 {

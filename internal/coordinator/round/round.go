@@ -18,8 +18,8 @@ type Round struct {
 	Saved  map[uint32]SavedUpdate `json:"saved"`
 	Closed bool                   `json:"closed"`
 	// Elapsed is a lower bound of the monotonic time since the previous round closed.
-	Elapsed      time.Duration `json:"elapsed"`
-	Reservations Reservations  `json:"hold"`
+	Elapsed   time.Duration `json:"elapsed"`
+	Uploaders Uploaders     `json:"uploaders"`
 	// Target is the elapsed time at which the members' uploads should be complete, or 0 if they have no common end.
 	Target time.Duration `json:"target,omitzero"`
 	// ChecksumKey is the random secret of the checksums of the round's updates, which no aggregator may learn.
@@ -31,9 +31,9 @@ type Round struct {
 	// MinimumWeight is the smallest weight whose update counts towards minimum_updates.
 	MinimumWeight uint32 `json:"concealing_weight,omitzero"`
 	// IdleTime is the part of Elapsed in which too few members were in contact to save an update or, after
-	// Reservations.Until, to complete the quorum.
+	// Uploaders.Timeout, to complete the quorum.
 	IdleTime time.Duration `json:"idle_time,omitzero"`
-	// Pending is empty once an update is saved. An update that is still pending when the round closes is stale.
+	// An update that is still Pending when the round closes is stale.
 	Pending map[uint32]PendingUpdate `json:"pending,omitempty"`
 }
 
@@ -121,7 +121,7 @@ func (s *State) openRound(run *Run, opening Opening) {
 	}
 	for id := range next.Roster {
 		if run.Participants[id].IsAbsent {
-			delete(next.Reservations.Awaited, id)
+			next.Uploaders.removeMember(id)
 		}
 	}
 	next.Saved = map[uint32]SavedUpdate{}

@@ -48,6 +48,9 @@ type Run struct {
 	PlannedRoundCount int `json:"planned_round_count,omitzero"`
 	// CoarseRoundCount counts the rounds since the last trained one in which minimum_updates members without a weight limit sent an update.
 	CoarseRoundCount int `json:"coarse_round_count,omitzero"`
+	// RecentLateCounts has Uploaders.LateCount of the last rounds, indexed by the round modulo its length.
+	RecentLateCounts [8]int    `json:"recent_late_counts,omitzero"`
+	LeadTimes        LeadTimes `json:"lead_times,omitzero"`
 }
 
 // Participant is what a run remembers about a member.
@@ -57,12 +60,10 @@ type Participant struct {
 	EligibleCount       int    `json:"eligible_count,omitempty"`
 	MissedStreak        int    `json:"missed_streak,omitempty"`
 	LongestMissedStreak int    `json:"longest_missed_streak,omitempty"`
-	// LastExpiredRound is the last round in which the member's reservation expired unused.
-	LastExpiredRound uint32 `json:"last_expired_round,omitzero"`
-	// LastReservedRound is the last round that opened with a reservation for the member, however that ended.
-	LastReservedRound uint32 `json:"last_reserved_round,omitzero"`
-	// ExpiredCount counts the reservations that expired since the member's last saved update.
-	ExpiredCount int `json:"expired_count,omitzero"`
+	// LastTurnRound is the last round in which the member had priority and did not use it.
+	LastTurnRound uint32 `json:"last_reserved_round,omitzero"`
+	// TimeoutCount counts the rounds since the member's last saved update in which it had priority, and was too late.
+	TimeoutCount int `json:"expired_count,omitzero"`
 	// IsAbsent is true while the member is out of contact or not ready to train.
 	IsAbsent         bool   `json:"is_absent,omitzero"`
 	IsWithdrawn      bool   `json:"is_withdrawn,omitzero"`

@@ -58,61 +58,49 @@ func (c *Save) computeDecision(s *State, _ *Command) (decision, error) {
 			"header names previous round %d, but the member was last saved in round %d; its disk was lost or rolled back",
 			c.PreviousRound, participant.LastSavedRound)
 	}
-	return c.decideEligible(s, run)
+	return c.decideEligible(run)
 }
 
-// decideEligible saves, holds or stores as pending the update of a member that may take part in the open round.
-func (c *Save) decideEligible(s *State, run *Run) (decision, error) {
+// decideEligible saves the update of a member that may take part in the open round, or stores it as pending.
+func (c *Save) decideEligible(run *Run) (decision, error) {
 	round := run.Round
-	missingCount, isNearlyEmpty := round.countMissingUpdates(), c.EntryCount < round.Descriptor.MinimumEntries || c.Weight < round.MinimumWeight
 	if pending, isPending := round.Pending[c.Member]; isPending {
 		_, err := c.DecideClosed(pending.Update.Digest)
-		return decision{result: round.deferAsPending(missingCount)}, err
+		return decision{result: round.deferUpdate(pending, round.countMissingSlots())}, err
 	}
-	if s.CountAvailableSlots(c.Run, c.Round, c.Member) == 0 {
-		return decision{result: Result{IsDeferred: true, Refusal: protocol.NewRefusal(protocol.CodeUnknownRound,
-			"the remaining slots of round %d are reserved for members that missed the last round; retry after hold_seconds", c.Round)}}, nil
-	}
-	if !isNearlyEmpty {
+	update := PendingUpdate{Update: c.Update, IsNearlyEmpty: c.EntryCount < round.Descriptor.MinimumEntries || c.Weight < round.MinimumWeight}
+	canCompete := !update.IsNearlyEmpty || round.Uploaders.Behind.HasMember(c.Member) || round.countMissingSlots() <= 0
+	update.HasSlot = canCompete && round.countFreeSlots(c.Member) > 0
+	missingCount := round.countMissingSlots()
+	if update.HasSlot && !update.IsNearlyEmpty {
 		missingCount--
 	}
 	result := Result{Outcome: protocol.OutcomeSaved}
-	if missingCount > 0 {
-		result = round.deferAsPending(missingCount)
+	if !update.HasSlot || missingCount > 0 {
+		result = round.deferUpdate(update, missingCount)
 	}
 	return decision{result: result, effect: func(auditor) {
-		round.AwaitsTrainers = false
+		if round.AwaitsTrainers = false; round.Pending == nil {
+			round.Pending = map[uint32]PendingUpdate{}
+		}
 		// Statistics of pending updates count, or a step that makes every update nearly empty would never be corrected.
 		run.changeParticipant(c.Member, func(participant *Participant) { participant.Statistics = c.Statistics })
-		hasSlot := !isNearlyEmpty || round.Reservations.Awaited[c.Member]
-		delete(round.Reservations.Awaited, c.Member)
-		delete(round.Reservations.Held, c.Member)
-		if missingCount > 0 {
-			if round.Pending == nil {
-				round.Pending = map[uint32]PendingUpdate{}
-			}
-			round.Pending[c.Member] = PendingUpdate{Update: c.Update, IsNearlyEmpty: isNearlyEmpty, HasSlot: hasSlot}
-			return
+		round.Uploaders.removeMember(c.Member)
+		if round.Pending[c.Member] = update; update.HasSlot && len(round.Saved) > 0 {
+			run.saveUpdate(c.Member)
 		}
-		run.saveUpdate(c.Member, c.Update)
-		run.savePendingUpdates()
-		round.Closed = len(round.Saved) >= round.Descriptor.QuorumCount
+		run.settleUpdates()
 	}}, nil
 }
 
-func (r *Round) deferAsPending(missingCount int) Result {
+func (r *Round) deferUpdate(update PendingUpdate, missingCount int) Result {
+	if missingCount <= 0 || (!update.HasSlot && !update.IsNearlyEmpty) {
+		return Result{IsDeferred: true, Refusal: protocol.NewRefusal(protocol.CodeUnknownRound,
+			"the update is pending: members that missed the last round have priority for the remaining slots of round %d; retry", r.Descriptor.Round)}
+	}
 	return Result{IsDeferred: true, Refusal: protocol.NewRefusal(protocol.CodeUnavailable,
 		"the update is pending: round %d saves none until minimum_updates (%d) members of weight %d or more have sent %d or more entries each, and %d are missing; retry",
 		r.Descriptor.Round, r.Descriptor.MinimumUpdates, max(1, r.MinimumWeight), r.Descriptor.MinimumEntries, missingCount)}
-}
-
-func (r *Run) saveUpdate(member uint32, update SavedUpdate) {
-	r.Round.Saved[member] = update
-	r.changeParticipant(member, func(participant *Participant) {
-		participant.LastSavedRound = r.Round.Descriptor.Round
-		participant.SavedCount++
-		participant.ExpiredCount = 0
-	})
 }
 
 // RefuseUnopenedRound returns the refusal of an update for a round that has not opened.

@@ -110,15 +110,7 @@ func (s *scenario) applyCommand(original round.Command) string {
 		require.Equal(s.t, before, s.encodeState())
 		text += ", no change"
 	}
-	recordDeferral(s.state, command, result)
 	return text
-}
-
-// recordDeferral follows a deferred update with the command that its replica commits.
-func recordDeferral(state *round.State, command *round.Command, result round.Result) {
-	if result.IsDeferred {
-		state.ApplyCommand(&round.Command{RecordDeferral: &round.RecordDeferral{Run: command.Save.Run, Round: command.Save.Round, Member: command.Save.Member}})
-	}
 }
 
 func (s *scenario) encodeState() string {
@@ -219,7 +211,7 @@ func (s *scenario) createRun() string {
 var testPlan = protocol.Plan{EntryLimit: 1000, ByteLimit: 1_250_000, Gain: 5}
 
 func planRound(state *round.State, run *round.Run, sinceClose time.Duration) *round.Round {
-	return policy.PlanRound(state, run, sinceClose, func(recipe.Settings, recipe.State, recipe.RoundInput) protocol.Plan { return testPlan })
+	return policy.PlanRound(state, run, sinceClose, computeDigest(run.GetVersion()), func(recipe.Settings, recipe.State, recipe.RoundInput) protocol.Plan { return testPlan })
 }
 
 func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
@@ -251,6 +243,7 @@ func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
 		}
 		if run.Round != nil && len(run.Round.Saved) > 0 {
 			command.Delta = protocol.BlobReference{Digest: computeDigest("delta", number), Size: 10}
+			command.Publication.SavedCount = len(run.Round.Saved)
 		}
 		if run.Round != nil {
 			preview := run.PreviewVersion(command)
@@ -300,9 +293,10 @@ func (s *scenario) runQuery() (output string, isQuery bool) {
 		}
 	case "show-schedule":
 		current := run.Round
-		fmt.Fprintf(&text, "target %s, reserved %v until %s, deadline %s, pending %v\n", current.Target.Round(time.Millisecond),
-			slices.Sorted(maps.Keys(current.Reservations.Awaited)), current.Reservations.Until.Round(time.Millisecond), current.GetDeadline(),
-			slices.Sorted(maps.Keys(current.Pending)))
+		uploaders := current.Uploaders
+		fmt.Fprintf(&text, "target %s, timeout %s, deadline %s, selected %v, behind %v, overdue %v, pending %v\n", current.Target.Round(time.Millisecond),
+			uploaders.Timeout.Round(time.Millisecond), current.GetDeadline(), uploaders.Selected.ListMembers(), uploaders.Behind.ListMembers(),
+			uploaders.Overdue.ListMembers(), slices.Sorted(maps.Keys(current.Pending)))
 	case "show-updates":
 		for _, record := range s.state.Audit.Pending {
 			if record.Event == protocol.EventRunUpdated {
@@ -312,7 +306,7 @@ func (s *scenario) runQuery() (output string, isQuery bool) {
 	case "show-views":
 		for _, member := range s.state.Members {
 			view, _ := s.state.BuildView(member, s.getSeconds("seconds"))
-			fmt.Fprintf(&text, "%d: %s, run %s, hold %gs\n", member.ID, view.Member.State, view.RunState, view.Member.HoldSeconds)
+			fmt.Fprintf(&text, "%d: %s, run %s, standby %t for %.1fs\n", member.ID, view.Member.State, view.RunState, view.Member.IsStandby, view.Member.HoldSeconds)
 		}
 	case "show-retained":
 		run = s.state.Runs[s.getNumber("run", uint32(len(s.state.Runs)))-1]

@@ -9,10 +9,9 @@ import (
 // Tick commits the monotonic time that has elapsed in a round. It closes the round at its deadline, or once its quorum
 // cannot be saved.
 type Tick struct {
-	Run                 protocol.RunID `json:"run"`
-	Round               uint32         `json:"round"`
-	Elapsed             time.Duration  `json:"elapsed"`
-	ExpiresReservations bool           `json:"expires_reservations,omitzero"`
+	Run     protocol.RunID `json:"run"`
+	Round   uint32         `json:"round"`
+	Elapsed time.Duration  `json:"elapsed"`
 	// IsIdle adds the time since the previous tick to Round.IdleTime.
 	IsIdle bool `json:"is_idle,omitzero"`
 }
@@ -23,18 +22,17 @@ func (c *Tick) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, nil
 	}
 	return newEffect(func(auditor) {
-		interval := c.Elapsed - round.Elapsed
-		// This uses the state before the tick, so held updates have one tick interval after the expiry to become pending.
-		closesEmpty := run.isMinimumUnreachable() && !run.hasOutstandingUpdate()
-		round.Elapsed, round.Closed = c.Elapsed, c.Elapsed >= round.GetDeadline() || closesEmpty || run.isCompleteWithoutDecliners()
 		if c.IsIdle {
-			round.IdleTime += interval
+			round.IdleTime += c.Elapsed - round.Elapsed
 		}
-		if round.Reservations.QuorumTime == 0 && round.HasQuorumArrived() {
-			round.Reservations.QuorumTime = c.Elapsed
+		// This uses the state before the tick, so that an update that was sent at the timeout still counts.
+		closesEmpty := run.isMinimumUnreachable()
+		// More members are no remedy if most are late, and round 1 has no common start.
+		if !round.HasTimedOut() && c.Elapsed >= round.Uploaders.Timeout && c.Round > 1 && 2*round.countArrivedUpdates() >= round.Descriptor.QuorumCount {
+			round.Uploaders.LateCount = round.Uploaders.Selected.CountMembers()
 		}
-		if c.ExpiresReservations {
-			run.expireReservations()
-		}
+		round.Elapsed = c.Elapsed
+		run.settleUpdates()
+		round.Closed = round.Closed || c.Elapsed >= round.GetDeadline() || closesEmpty || run.isCompleteWithoutDecliners()
 	}), nil
 }

@@ -10,6 +10,11 @@ import (
 // ComputeViewTag returns a text that changes whenever the view of any member changes for a reason other than that
 // member's own state.
 func (s *State) ComputeViewTag() string {
+	run := s.GetLastRun()
+	return fmt.Sprintf("%s.%t", s.computeCommonTag(), run != nil && run.Round != nil && !run.Round.Closed && run.Round.needsSubstitutes())
+}
+
+func (s *State) computeCommonTag() string {
 	if number := s.GetKeyEpoch().Number; number > 0 {
 		return fmt.Sprintf("%s.%d", s.computeRunTag(), number)
 	}
@@ -23,7 +28,7 @@ func (s *State) computeRunTag() string {
 	}
 	tag := fmt.Sprintf("%s.%s.%d", run.ID, run.GetState(), run.GetVersion())
 	if run.Round != nil {
-		tag += fmt.Sprintf(".%t.%t", run.Round.Closed, len(run.Round.Reservations.Awaited) > 0)
+		tag += fmt.Sprintf(".%t", run.Round.Closed)
 	}
 	return tag
 }
@@ -31,7 +36,7 @@ func (s *State) computeRunTag() string {
 // BuildView returns the view of member, or of the operator if member is nil, and the descriptor that the caller signs
 // into it. elapsed is the time that has passed in the open round.
 func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View, *protocol.Descriptor) {
-	view := protocol.View{Tag: s.ComputeViewTag(), RunState: protocol.RunNone, Revocations: s.Revocations, KeyEpoch: s.GetKeyEpoch().Number}
+	view := protocol.View{Tag: s.computeCommonTag(), RunState: protocol.RunNone, Revocations: s.Revocations, KeyEpoch: s.GetKeyEpoch().Number}
 	view.Tag += s.Revocations.FormatTag()
 	if member != nil {
 		view.Tag += "." + string(member.State)
@@ -47,7 +52,7 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 	view.SlowestLinkMbit = run.Settings.SlowestLinkMbit
 	participant := run.Participants[view.Member.ID]
 	view.Member.LastSavedRound, view.Member.Withdrawn = participant.LastSavedRound, participant.IsWithdrawn && !participant.IsDeclining
-	view.Member.ExpiredReservations = participant.ExpiredCount
+	view.Member.ExpiredReservations = participant.TimeoutCount
 	if view.Member.Declining = participant.IsDeclining; view.Member.Declining {
 		view.Tag += ".declining"
 	} else if participant.IsWithdrawn {
@@ -63,9 +68,9 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 	if view.RoundOpen = !round.Closed; view.RoundOpen {
 		view.RemainingSeconds = max(0, round.GetDeadline()-elapsed).Seconds()
 		view.TargetSeconds = max(0, round.Target-elapsed).Seconds()
-		if view.Member.Weight > 0 && len(round.Reservations.Awaited) > 0 && !round.Reservations.Awaited[view.Member.ID] && participant.LastSavedRound != round.Descriptor.Round {
-			// An upload that starts then is complete when the reservations expire.
-			view.Member.HoldSeconds = max(0, round.Reservations.Until-round.Reservations.UploadTime-elapsed).Seconds()
+		if view.Member.IsStandby = round.isOnStandby(view.Member.ID); view.Member.IsStandby {
+			view.Tag += ".standby"
+			view.Member.HoldSeconds = max(0, round.Uploaders.Timeout-elapsed).Seconds()
 		}
 	}
 	descriptor := round.Descriptor

@@ -33,7 +33,8 @@ func (c *Withdraw) computeDecision(s *State, _ *Command) (decision, error) {
 			participant.IsWithdrawn, participant.IsDeclining, participant.WithdrawalReason = true, c.IsDecline, truncateDetail(c.Reason)
 		})
 		if c.IsDecline && run.Round != nil {
-			run.releaseReservation(c.Member)
+			run.deselectMember(c.Member)
+			run.settleUpdates()
 			run.Round.Closed = run.Round.Closed || run.isCompleteWithoutDecliners()
 		}
 		log(protocol.AuditRecord{Event: protocol.EventWithdrawn, Run: run.ID, Round: run.GetVersion() + 1, Member: c.Member, Detail: c.Reason})
@@ -69,8 +70,7 @@ func (s *State) cancelWithdrawal(member uint32) {
 func (r *Run) isCompleteWithoutDecliners() bool {
 	round, remainingCount := r.Round, 0
 	for member := range round.Roster {
-		_, isSaved := round.Saved[member]
-		if _, isPending := round.Pending[member]; isSaved || isPending || !r.Participants[member].IsDeclining {
+		if round.hasArrived(member) || !r.Participants[member].IsDeclining {
 			remainingCount++
 		}
 	}
@@ -81,7 +81,7 @@ func (r *Run) isCompleteWithoutDecliners() bool {
 		return remainingCount < max(1, round.Descriptor.MinimumUpdates)
 	}
 	quorumCount, _ := r.Settings.ComputeQuorum(remainingCount)
-	return len(round.Saved) >= quorumCount && len(round.Reservations.Awaited) == 0
+	return len(round.Saved) >= quorumCount && (round.Uploaders.countPrioritySlots(0) == 0 || round.HasTimedOut())
 }
 
 // GetDisclosure returns the disclosure that the last run offers to member, or nil if there is no run to join.

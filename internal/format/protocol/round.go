@@ -60,7 +60,7 @@ func (Receipt) getSigningContext() string { return "sparsemerge receipt\n" }
 
 // View is one member's linearizable view of the current run. Its fields other than Disclosure and Descriptor are protected by TLS only.
 type View struct {
-	// Tag changes when the run state, version, round state, coordinators, revocations, the member's state or its hold changes.
+	// Tag changes when the run state, version, round state, coordinators, revocations, the member's state or IsStandby changes.
 	Tag          string   `json:"tag"`
 	Coordinators []string `json:"coordinators"`
 	// Caches are the member's aggregators for RouteCacheBlob, in the order of preference. A change does not change Tag.
@@ -104,8 +104,9 @@ type MemberView struct {
 	// Weight is the member's weight in the current round, or 0 if it is not in that round's roster.
 	Weight         uint32 `json:"weight"`
 	LastSavedRound uint32 `json:"last_saved_round"`
-	// HoldSeconds advises how long to delay the upload so that members who missed the last round go first.
-	// It becomes 0, with a new Tag, as soon as those members are saved.
+	// IsStandby is true while the open round does not need the member's update. It can become false, with a new Tag.
+	// HoldSeconds is the longest time until then.
+	IsStandby   bool    `json:"standby,omitzero"`
 	HoldSeconds float64 `json:"hold_seconds"`
 	// NormBound is the largest L2 norm of the member's saved update, which exceeds Plan.NormBound at a low Weight.
 	NormBound float64 `json:"norm_bound,omitzero"`
@@ -117,11 +118,11 @@ type MemberView struct {
 	Declining bool `json:"declining,omitzero"`
 	// StateMark is the mark that RouteStateMark stored last. It is nil until every coordinator has that route.
 	StateMark *StateMark `json:"state_mark,omitempty"`
-	// ExpiredReservations counts the reservations that the member was too late for since its last saved update.
+	// ExpiredReservations counts the rounds since the member's last saved update in which it had priority, and was too late.
 	ExpiredReservations int `json:"expired_reservations,omitzero"`
 }
 
-// LateMemberThreshold is the number of expired reservations from which a member and the operator are warned.
+// LateMemberThreshold is the value of ExpiredReservations from which a member and the operator are warned.
 const LateMemberThreshold = 5
 
 // Readiness is the value of ParameterReadiness. A member that reports it keeps a view request open at all times.
@@ -130,12 +131,16 @@ type Readiness string
 // ParameterReadiness is the optional query parameter of RouteView by which a member reports its Readiness.
 const ParameterReadiness = "readiness"
 
+// ParameterLeadSeconds is the optional query parameter of RouteView by which a member reports the time that it needs
+// from the end of training to the end of an upload, with a margin.
+const ParameterLeadSeconds = "lead_seconds"
+
 // Readiness values.
 const (
 	ReadinessUnreported Readiness = ""          // treated as ready
 	ReadinessIdle       Readiness = "idle"      // no trainer is attached; nothing waits for the member
 	ReadinessPreparing  Readiness = "preparing" // loading the base model or a checkpoint; only the opening of round 1 waits
-	ReadinessReady      Readiness = "ready"     // a round reserves a slot for the member if it missed the last one
+	ReadinessReady      Readiness = "ready"     // rounds select the member in its turn
 )
 
 // IsReady reports whether rounds await the member.

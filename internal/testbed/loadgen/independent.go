@@ -16,7 +16,7 @@ const (
 	maximumCheckLag = 4
 	checkPollPeriod = 5 * time.Millisecond
 
-	// A delaying member uploads in one round of delayingUploadPeriod, and so has a reservation in the others.
+	// A delaying member uploads in one round of delayingUploadPeriod, and so has priority in the others.
 	delayingUploadPeriod = 4
 	// In each outagePeriod versions, the cohort sends no request from version outageStart until version outageEnd.
 	outagePeriod, outageStart, outageEnd = 20, 2, 8
@@ -151,16 +151,19 @@ func (m *member) planTraining(view *timedView) time.Duration {
 	return planned
 }
 
-// contributeUpdate trains and uploads, unless the round of view closes first.
-func (m *member) contributeUpdate(ctx context.Context, view *timedView) error {
+// contributeUpdate trains and uploads, unless the round of view closes first. Only a scheduled member obeys its standby.
+func (m *member) contributeUpdate(ctx context.Context, view *timedView) (err error) {
 	descriptor, startTime, trainingTime := view.Round, time.Now(), m.planTraining(view)
 	trainingContext, cancel := context.WithTimeout(ctx, trainingTime)
 	defer cancel()
-	update, err := m.prepareUpload(view.View)
-	if err != nil {
-		return err
+	var update *upload
+	if !m.isScheduled || !view.Member.IsStandby {
+		if update, err = m.prepareUpload(view.View); err != nil {
+			return err
+		}
 	}
-	isClosed := m.waitUntil(trainingContext, func(view *timedView) bool { return !view.RoundOpen || view.Round.Round != descriptor.Round }) != nil
+	hasClosed := func(view *timedView) bool { return !view.RoundOpen || view.Round.Round != descriptor.Round }
+	isClosed := m.waitUntil(trainingContext, hasClosed) != nil
 	m.recordOverlap(startTime)
 	m.submissionTime = startTime.Add(min(trainingTime, time.Since(startTime)))
 	m.workload.recorder.recordTrainingTime(m.id, startTime, m.submissionTime.Sub(startTime))
@@ -172,8 +175,16 @@ func (m *member) contributeUpdate(ctx context.Context, view *timedView) error {
 	}
 	m.planner.RecordSubmission(time.Since(startTime) - trainingTime)
 	m.workload.recorder.recordTrained(descriptor, m.workload.config.GeneratorCount)
+	if update == nil {
+		if latest := m.waitUntil(ctx, func(view *timedView) bool { return hasClosed(view) || !view.Member.IsStandby }); latest == nil || hasClosed(latest) {
+			return ctx.Err()
+		}
+		if update, err = m.prepareUpload(view.View); err != nil {
+			return err
+		}
+	}
 	transferTime, err := m.sendTimedUpload(ctx, update)
-	m.planner.RecordUpload(descriptor.Plan.ByteLimit, transferTime)
+	m.client.SetLeadTime(m.planner.RecordUpload(view.View, transferTime))
 	if err != nil || m.random.IntN(resendPeriod) > 0 {
 		return err
 	}

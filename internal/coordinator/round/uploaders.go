@@ -1,0 +1,117 @@
+package round
+
+import (
+	"time"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+// Uploaders are the members that the leader has selected for a round, and whose updates have not arrived yet. The other
+// members are on standby. See journal/selected-uploaders.md.
+type Uploaders struct {
+	// Selected includes Behind, which missed the last round, and that includes Overdue, which also missed the one before.
+	Selected MemberSet `json:"selected,omitempty"`
+	Behind   MemberSet `json:"behind,omitempty"`
+	Overdue  MemberSet `json:"overdue,omitempty"`
+	// SpareCount members of Behind may miss the quorum, so that a few late updates delay no round.
+	SpareCount int `json:"spare_count,omitzero"`
+	// Timeout is the elapsed time from which no member is on standby, and any quorum of updates closes the round.
+	Timeout time.Duration `json:"timeout,omitzero"`
+	// LateCount is the size that Selected had at Timeout.
+	LateCount int `json:"late_count,omitzero"`
+}
+
+func (u *Uploaders) removeMember(member uint32) {
+	u.Selected.removeMember(member)
+	u.Behind.removeMember(member)
+	u.Overdue.removeMember(member)
+}
+
+// countPrioritySlots returns the slots of the quorum that remain for Behind and Overdue once the update of member has arrived.
+func (u *Uploaders) countPrioritySlots(member uint32) int {
+	countOthers := func(set MemberSet) int {
+		if set.HasMember(member) {
+			return set.CountMembers() - 1
+		}
+		return set.CountMembers()
+	}
+	return max(countOthers(u.Overdue), countOthers(u.Behind)-u.SpareCount)
+}
+
+// HasTimedOut reports whether the committed time has reached Uploaders.Timeout.
+func (r *Round) HasTimedOut() bool { return r.Elapsed >= r.Uploaders.Timeout }
+
+func (r *Round) countArrivedUpdates() int { return len(r.Saved) + len(r.Pending) }
+
+func (r *Round) hasArrived(member uint32) bool {
+	_, isSaved := r.Saved[member]
+	_, isPending := r.Pending[member]
+	return isSaved || isPending
+}
+
+// needsSubstitutes reports whether the selected members are late, or too few to complete the round.
+func (r *Round) needsSubstitutes() bool {
+	selectedCount := r.Uploaders.Selected.CountMembers()
+	return r.HasTimedOut() || r.countArrivedUpdates()+selectedCount < r.Descriptor.QuorumCount || selectedCount < r.countMissingUpdates()
+}
+
+// isOnStandby reports whether the open round does not need the update of member.
+func (r *Round) isOnStandby(member uint32) bool {
+	return r.Roster[member] > 0 && !r.Uploaders.Selected.HasMember(member) && !r.hasArrived(member) && !r.needsSubstitutes()
+}
+
+// deselectMember ends the turn of a member that will not upload in the unpublished round.
+func (r *Run) deselectMember(member uint32) {
+	if r.Round == nil || r.Round.Closed {
+		return
+	}
+	if r.Round.Uploaders.Behind.HasMember(member) {
+		r.changeParticipant(member, func(participant *Participant) { participant.LastTurnRound = r.Round.Descriptor.Round })
+	}
+	r.Round.Uploaders.removeMember(member)
+}
+
+// endPriority ends the turn of each member that is behind, and counts its timeout.
+func (r *Run) endPriority() {
+	for _, member := range r.Round.Uploaders.Behind.ListMembers() {
+		r.changeParticipant(member, func(participant *Participant) { participant.TimeoutCount++ })
+		r.deselectMember(member)
+	}
+}
+
+// LeadTimes summarize how long the members in contact report that they need from the end of training to the end of an upload.
+type LeadTimes struct {
+	Median  time.Duration `json:"median"`
+	Longest time.Duration `json:"longest"`
+}
+
+// RecordContacts commits which members have lost or regained contact. An absent member is not selected.
+type RecordContacts struct {
+	Run       protocol.RunID `json:"run"`
+	Present   []uint32       `json:"present,omitempty"`
+	Absent    []uint32       `json:"absent,omitempty"`
+	LeadTimes *LeadTimes     `json:"lead_times,omitempty"`
+}
+
+func (c *RecordContacts) computeDecision(s *State, _ *Command) (decision, error) {
+	run, err := s.FindRun(c.Run)
+	if err != nil || run.Ending != "" || (len(c.Present)+len(c.Absent) == 0 && c.LeadTimes == nil) {
+		return decision{}, err
+	}
+	return newEffect(func(auditor) {
+		if c.LeadTimes != nil {
+			run.LeadTimes = *c.LeadTimes
+		}
+		for _, member := range c.Present {
+			run.changeParticipant(member, func(participant *Participant) { participant.IsAbsent = false })
+			if run.IsAwaitingTrainers() {
+				run.Round.AwaitsTrainers = false
+			}
+		}
+		for _, member := range c.Absent {
+			run.changeParticipant(member, func(participant *Participant) { participant.IsAbsent = true })
+			run.deselectMember(member)
+		}
+		run.settleUpdates()
+	}), nil
+}
