@@ -58,8 +58,8 @@ type Config struct {
 	// MaximumOverrun, if positive, is how long a round may stay open after its deadline. Leave it 0 if the cluster can
 	// lose its quorum, because a round cannot close without one.
 	MaximumOverrun time.Duration
-	// IsPartial means that other processes record the opaque members, and may stop the run. The content of updates and
-	// their sum are then not checked, because reading them would load the cluster.
+	// IsPartial means that other processes record the opaque members, and may stop the run. Their updates come from
+	// Version.RepeatUpdate, because reading them would load the cluster. Weights and scales are then not checked.
 	IsPartial bool
 	// OnViolation, if set, is called for each reported violation. It must not call the Checker.
 	OnViolation func(Violation)
@@ -99,7 +99,7 @@ type Checker struct {
 
 	// Only CheckVersion uses these.
 	previousValues []float32
-	sums           []float64
+	sums           []int32
 }
 
 type memberRecord struct {

@@ -17,6 +17,8 @@ type Update struct {
 	Content []byte
 	// Fingerprint is ComputeFingerprint of the entries before they were encoded.
 	Fingerprint uint64
+	// Segments, if set, replace Fingerprint. The Checker then sums them and does not decode Content.
+	Segments Segments
 	// ExpectedRefusals is empty for a valid update. Otherwise it lists the acceptable refusal codes.
 	ExpectedRefusals []protocol.Code
 	// MayBeStale accepts a stale receipt in place of a refusal, for a defect that only matters in an open round.
@@ -47,7 +49,11 @@ func ComputeFingerprint(entries codec.Entries) uint64 {
 
 // NewSubmission hashes update. It is separate from BeginSubmission so that a benchmark can call it before it starts timing.
 func NewSubmission(update Update) *Submission {
-	return &Submission{update: update, digest: digest.ComputeSHA256(update.Content)}
+	name := digest.ComputeSHA256(update.Content)
+	if update.Segments != nil {
+		update.Content = slices.Clone(update.Content[:protocol.UpdateOverhead])
+	}
+	return &Submission{update: update, digest: name}
 }
 
 // BeginSubmission must be called before the bytes of submission are sent.

@@ -10,6 +10,7 @@ import (
 
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/parallel"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
 )
@@ -30,7 +31,9 @@ type Version struct {
 	Values         []float32
 	// ReadUpdate returns the bytes of a saved update of an opaque member.
 	ReadUpdate func(digest.Digest) ([]byte, error)
-	// OnUpdate, if set, receives the entries of each saved update. Calls are concurrent.
+	// RepeatUpdate replaces ReadUpdate if Config.IsPartial. Calls are concurrent.
+	RepeatUpdate func(protocol.SavedUpdate) (Segments, error)
+	// OnUpdate, if set, receives the entries of each saved update without Segments. Calls are concurrent.
 	OnUpdate func(protocol.SavedUpdate, codec.Entries)
 }
 
@@ -41,6 +44,7 @@ type savedUpdate struct {
 	previousRound uint32
 	content       []byte
 	fingerprint   uint64
+	segments      Segments
 }
 
 // CheckVersion checks the next version, starting at 0, and releases the record of its round. Calls must not overlap.
@@ -49,7 +53,7 @@ func (c *Checker) CheckVersion(version Version) error {
 	manifest := version.Manifest
 	if manifest.Version == 0 {
 		c.RecordManifest(0, version.ManifestDigest)
-		c.previousValues, c.sums = slices.Clone(version.Values), make([]float64, len(version.Values))
+		c.previousValues, c.sums = slices.Clone(version.Values), make([]int32, len(version.Values))
 		return nil
 	}
 	contents, err := c.readOpaqueUpdates(version)
@@ -57,16 +61,28 @@ func (c *Checker) CheckVersion(version Version) error {
 		return err
 	}
 	updates := c.checkManifest(manifest, version.ManifestDigest)
-	if c.config.IsPartial {
-		return nil
-	}
-	for index := range updates {
-		if update := &updates[index]; update.member.IsOpaque {
+	parallel.RunLoop(len(updates), func(index int) {
+		if update := &updates[index]; update.member.IsOpaque && !c.config.IsPartial {
 			update.content = contents[update.Update]
+		} else if update.member.IsOpaque {
+			var err error
+			if update.segments, err = version.RepeatUpdate(update.SavedUpdate); err != nil {
+				c.ReportViolation(WeightedSum, "repeat the update of member %d in version %d: %v", update.Member, manifest.Version, err)
+			}
+		} else if update.segments != nil {
+			c.checkHeader(manifest, *update)
 		}
-	}
+	})
 	clear(c.sums)
 	var entryCounts []int
+	var composed []Segments
+	updates = slices.DeleteFunc(updates, func(update savedUpdate) bool {
+		if update.segments != nil {
+			composed, entryCounts = append(composed, update.segments), append(entryCounts, update.segments.CountEntries())
+		}
+		return update.segments != nil
+	})
+	c.accumulateSegments(composed)
 	for batch := range slices.Chunk(updates, runtime.GOMAXPROCS(0)) {
 		for _, entries := range c.accumulateBatch(version, batch) {
 			entryCounts = append(entryCounts, len(entries.Indices))
@@ -74,7 +90,9 @@ func (c *Checker) CheckVersion(version Version) error {
 	}
 	c.checkMinimumUpdates(manifest, entryCounts)
 	c.compareValues(manifest, version.Values)
-	c.checkScale(manifest)
+	if !c.config.IsPartial {
+		c.checkScale(manifest)
+	}
 	copy(c.previousValues, version.Values)
 	return nil
 }
@@ -125,7 +143,7 @@ func (c *Checker) checkManifest(manifest protocol.Manifest, manifestDigest diges
 			update := savedUpdate{SavedUpdate: saved, member: member.Member, previousRound: member.lastSavedRound}
 			if submission != nil {
 				submission.isInManifest = true
-				update.content, update.fingerprint = submission.update.Content, submission.update.Fingerprint
+				update.content, update.fingerprint, update.segments = submission.update.Content, submission.update.Fingerprint, submission.update.Segments
 			}
 			member.lastSavedRound = round
 			updates = append(updates, update)
@@ -137,7 +155,7 @@ func (c *Checker) checkManifest(manifest protocol.Manifest, manifestDigest diges
 	c.checkInclusion(manifest, record)
 	for _, submission := range record.submissions {
 		c.compareOutcome(submission)
-		submission.isChecked, submission.update.Content = true, nil
+		submission.isChecked, submission.update.Content, submission.update.Segments = true, nil, nil
 	}
 	record.submissions = nil
 	delete(c.rounds, round-1)
@@ -162,26 +180,23 @@ func (c *Checker) accumulateBatch(version Version, batch []savedUpdate) []codec.
 		for _, entries := range decoded {
 			position, _ := slices.BinarySearch(entries.Indices, uint32(start))
 			for ; position < len(entries.Indices) && int(entries.Indices[position]) < end; position++ {
-				c.sums[entries.Indices[position]] += float64(entries.Levels[position])
+				c.sums[entries.Indices[position]] += entries.Levels[position]
 			}
 		}
 	})
 	return decoded
 }
 
-// decodeUpdate verifies that a saved update was admissible, and returns its entries.
-func (c *Checker) decodeUpdate(manifest protocol.Manifest, update savedUpdate) codec.Entries {
-	subject := fmt.Sprintf("update %s of member %d in version %d", update.Update, update.Member, manifest.Version)
-	header, payload, err := protocol.ParseUpdate(update.content)
-	var entries codec.Entries
-	if err == nil {
-		entries, err = codec.DecodeUpdate(c.config.Partitioning, payload)
-	}
-	if err != nil {
-		c.ReportViolation(Admission, "%s is invalid: %v", subject, err)
-		return codec.Entries{}
-	}
+func (u savedUpdate) describeInVersion(version uint32) string {
+	return fmt.Sprintf("update %s of member %d in version %d", u.Update, u.Member, version)
+}
+
+func (c *Checker) checkHeader(manifest protocol.Manifest, update savedUpdate) {
+	subject := update.describeInVersion(manifest.Version)
+	header, err := protocol.ParseUpdateHeader(update.content)
 	switch {
+	case err != nil:
+		c.ReportViolation(Admission, "%s is invalid: %v", subject, err)
 	case header.Run != manifest.Run || header.Member != update.Member || !bytes.Equal(header.PublicKey[:], update.member.PublicKey):
 		c.ReportViolation(Admission, "%s is signed for run %s and member %d with key %x", subject, header.Run, header.Member, header.PublicKey)
 	case header.Round != manifest.Version:
@@ -190,7 +205,23 @@ func (c *Checker) decodeUpdate(manifest protocol.Manifest, update savedUpdate) c
 		c.ReportViolation(Conservation, "%s names previous round %d, but the member was last saved in round %d", subject, header.PreviousRound, update.previousRound)
 	case header.Weight != update.Weight:
 		c.ReportViolation(WeightedSum, "%s has weight %d in its header and %d in the manifest", subject, header.Weight, update.Weight)
-	case !update.member.IsOpaque && ComputeFingerprint(entries) != update.fingerprint:
+	}
+}
+
+// decodeUpdate verifies that a saved update was admissible, and returns its entries.
+func (c *Checker) decodeUpdate(manifest protocol.Manifest, update savedUpdate) codec.Entries {
+	subject := update.describeInVersion(manifest.Version)
+	_, payload, err := protocol.ParseUpdate(update.content)
+	var entries codec.Entries
+	if err == nil {
+		entries, err = codec.DecodeUpdate(c.config.Partitioning, payload)
+	}
+	if err != nil {
+		c.ReportViolation(Admission, "%s is invalid: %v", subject, err)
+		return codec.Entries{}
+	}
+	c.checkHeader(manifest, update)
+	if !update.member.IsOpaque && ComputeFingerprint(entries) != update.fingerprint {
 		c.ReportViolation(WeightedSum, "%s decodes to other entries than the member encoded", subject)
 	}
 	if slices.ContainsFunc(entries.Indices, func(index uint32) bool {
@@ -228,7 +259,7 @@ func (c *Checker) checkScale(manifest protocol.Manifest) {
 	}
 	var squaredNorm float64
 	for _, sum := range c.sums {
-		squaredNorm += sum * sum
+		squaredNorm += float64(sum) * float64(sum)
 	}
 	savedWeight, maximum := float64(manifest.GetSavedWeight()), 1.0
 	if bound := manifest.Plan.DeltaBound; bound > 0 {
@@ -260,7 +291,7 @@ func (c *Checker) compareValues(manifest protocol.Manifest, values []float32) {
 	var once sync.Once
 	runOnRanges(len(values), func(start, end int) {
 		for index := start; index < end; index++ {
-			increment := factor * c.sums[index]
+			increment := factor * float64(c.sums[index])
 			expected := float64(c.previousValues[index]) + increment
 			tolerance := float32Epsilon*(math.Abs(expected)+2*math.Abs(increment)) + math.SmallestNonzeroFloat32
 			if difference := math.Abs(float64(values[index]) - expected); difference > tolerance || math.IsNaN(difference) {

@@ -57,6 +57,7 @@ func (w *Workload) checkVersion(ctx context.Context, version uint32, isMeasured 
 		ReadUpdate: func(name digest.Digest) ([]byte, error) {
 			return w.readDownload(ctx, version, func() (io.ReadCloser, error) { return w.operator.Client.OpenBlob(ctx, name) })
 		},
+		RepeatUpdate: func(update protocol.SavedUpdate) (history.Segments, error) { return w.repeatUpdate(manifest, update) },
 		OnUpdate: func(update protocol.SavedUpdate, entries codec.Entries) {
 			for _, trainer := range w.trainers {
 				if trainer.member == update.Member {

@@ -11,11 +11,16 @@ import (
 	"sparsemerge/internal/testbed/loadgen"
 )
 
-// Neither generator has enough members for a quorum.
-func TestEachGeneratorReportsItsTurnaround(t *testing.T) {
+// Neither generator has enough members for a quorum, so each must repeat the other's updates to get the right sums.
+func TestEachGeneratorChecksTheSumsAndReportsItsTurnaround(t *testing.T) {
+	t.Run("drawn", func(t *testing.T) { runTwoGenerators(t, 50_000) })
+	t.Run("composed", func(t *testing.T) { runTwoGenerators(t, 4_000_000) })
+}
+
+func runTwoGenerators(t *testing.T, parameterCount int) {
 	options := bench.Options{
 		Config: loadgen.Config{
-			MemberCount: 5, GeneratorCount: 2, ParameterCount: 50_000, Seed: 1, Compression: 100, TrainingSeconds: 0.5, DeadlineSeconds: 60, ScheduledPercent: 100,
+			MemberCount: 5, GeneratorCount: 2, ParameterCount: parameterCount, Seed: 1, Compression: 100, TrainingSeconds: 0.5, DeadlineSeconds: 60, ScheduledPercent: 100,
 		},
 		ClusterDirectory: clustertest.StartCluster(t, 1, 0).Directory,
 	}

@@ -15,7 +15,6 @@ import (
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/sparsify"
 	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/testbed/history"
 )
@@ -33,7 +32,7 @@ type draft struct {
 	member *member
 	view   client.View
 	header protocol.UpdateHeader
-	update sparsify.Update
+	update generatedUpdate
 }
 
 // defect is one kind of invalid update.

@@ -18,7 +18,6 @@ import (
 	"sparsemerge/internal/client/schedule"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/sparsify"
 	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/testbed/history"
 )
@@ -42,7 +41,6 @@ type member struct {
 	client   *client.Client
 	random   *rand.Rand
 
-	magnitudeRatio float64
 	// isScheduled selects planner in place of fixedTrainingTime. Config describes the three kinds of member.
 	isScheduled, isDelaying, isInCohort bool
 	planner                             schedule.Planner
@@ -94,12 +92,13 @@ func (w *Workload) waitForView(ctx context.Context, reader *client.Client, condi
 // canContribute reports whether view shows an open round with the member in its roster.
 func canContribute(view client.View) bool { return view.RoundOpen && view.Member.Weight > 0 }
 
-func (m *member) generateUpdate(view client.View) (sparsify.Update, protocol.UpdateHeader, error) {
+func (m *member) generateUpdate(view client.View) (generatedUpdate, protocol.UpdateHeader, error) {
 	w, descriptor := m.workload, view.Round
-	w.generatorSlots <- struct{}{}
-	defer func() { <-w.generatorSlots }()
-	shared, magnitude := w.getProfile(descriptor)
-	update, err := generateUpdate(updateRequest{w.partitioning, shared, descriptor.Plan, view.Member.Weight, magnitude * m.magnitudeRatio}, m.random)
+	subject := updateSubject{descriptor.Plan, descriptor.Round, m.id, view.Member.Weight, w.memberContractCounts[m.id], 0}
+	if m.index >= len(w.members) {
+		subject.variant = m.random.Uint64()
+	}
+	update, err := w.generator.drawUpdate(subject, true)
 	stepSeconds := w.config.StepSeconds
 	if m.isDelaying {
 		stepSeconds = descriptor.DeadlineSeconds
@@ -118,7 +117,7 @@ func (m *member) prepareUpload(view client.View) (*upload, error) {
 	}
 	content, err := protocol.SignUpdate(m.key, header, update.Payload)
 	return &upload{header.Round, content, history.NewSubmission(history.Update{
-		Member: m.id, Round: header.Round, Content: content, Fingerprint: history.ComputeFingerprint(update.Entries),
+		Member: m.id, Round: header.Round, Content: content, Fingerprint: history.ComputeFingerprint(update.Entries), Segments: update.segments,
 	})}, err
 }
 

@@ -31,7 +31,7 @@ func (c Config) getUpdateModel() updateModel {
 
 const (
 	// Every concentratedPeriod-th round, starting with round 2, is concentrated: the two layers hold over 90% of the
-	// entries, if they have that many admitted coordinates.
+	// entries, but are never drawn more often than they have admitted coordinates, so that updates keep their size.
 	concentratedHotShare = 0.92
 	concentratedPeriod   = 4
 )
@@ -59,12 +59,13 @@ func drawLogNormals(random *rand.Rand, spread float64, count int) []float64 {
 	return values
 }
 
-func (m updateModel) buildProfile(tensors []tensor, seed uint64, round uint32) *profile {
+// buildProfile returns the profile for updates that select the share density of the admitted coordinates.
+func (m updateModel) buildProfile(tensors []tensor, seed uint64, round uint32, density float64) *profile {
 	random := rand.New(rand.NewPCG(seed, uint64(round)))
 	hotLayers := random.Perm(layerCount)[:2]
 	hotShare := m.hotShare
 	if isConcentratedRound(round) {
-		hotShare = concentratedHotShare
+		hotShare = max(hotShare, min(concentratedHotShare, 2.0/layerCount/density))
 	}
 	// Index 1 of these totals is for the hot layers, and index 0 for the others.
 	var totals [2]float64
@@ -97,11 +98,14 @@ func (m updateModel) buildProfile(tensors []tensor, seed uint64, round uint32) *
 	return &profile{slots: slots, signAgreement: m.signAgreement}
 }
 
-// restrictToPartitions removes the slots that plan does not admit.
-func (p *profile) restrictToPartitions(partitioning *codec.Partitioning, plan recipe.Plan) {
-	p.slots = slices.DeleteFunc(p.slots, func(slot uint32) bool {
+// buildRoundProfile returns the profile of the whole adapter, without the slots that plan does not admit.
+func (m updateModel) buildRoundProfile(partitioning *codec.Partitioning, plan recipe.Plan, seed uint64, round uint32) *profile {
+	parameterCount := partitioning.GetParameterCount()
+	shared := m.buildProfile(buildLayout(parameterCount), seed, round, float64(plan.EntryLimit*max(1, plan.PartitionPeriod))/float64(parameterCount))
+	shared.slots = slices.DeleteFunc(shared.slots, func(slot uint32) bool {
 		return !plan.AdmitsPartition(partitioning.GetStripePartition(int(slot>>1) / codec.StripeLength))
 	})
+	return shared
 }
 
 // buildSlots returns the slots of one tensor, intensity per coordinate on average.

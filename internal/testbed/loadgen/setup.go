@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -31,9 +30,10 @@ const (
 	minimumContractCount, maximumContractCount = 50_000, 2_000_000
 	computeSpread                              = 4
 	// applierCount members, the one with the slowest link among them, hold the weights and apply each delta.
-	applierCount       = 3
-	invitationLifetime = 24 * time.Hour
-	setupConcurrency   = 64
+	// Above singleApplierSize parameters, only that one does.
+	applierCount, singleApplierSize = 3, 100_000_000
+	invitationLifetime              = 24 * time.Hour
+	setupConcurrency                = 64
 )
 
 // EnrolMembers registers config.MemberCount members with the cluster, which must have no other active run or member.
@@ -44,8 +44,8 @@ func EnrolMembers(ctx context.Context, cluster *operator.Operator, config Config
 		return nil, err
 	}
 	w := &Workload{
-		config: config, operator: cluster, partitioning: partitioning, tensors: buildLayout(config.ParameterCount), recorder: newRecorder(),
-		contractCounts: map[string]uint32{}, generatorSlots: make(chan struct{}, runtime.GOMAXPROCS(0)), startTime: time.Now(),
+		config: config, operator: cluster, partitioning: partitioning, recorder: newRecorder(),
+		contractCounts: map[string]uint32{}, memberContractCounts: map[uint32]uint32{}, generator: newGenerator(config, partitioning), startTime: time.Now(),
 	}
 	if err := w.ReleaseCluster(ctx); err != nil {
 		return nil, err
@@ -166,7 +166,7 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 	if w.config.isShared() { // Every generator has a member with this index.
 		m.random = rand.New(rand.NewPCG(w.config.Seed, 1<<34+uint64(enrolment.Member)))
 	}
-	m.id, m.magnitudeRatio = enrolment.Member, w.config.getUpdateModel().drawMagnitudeRatio(w.contractCounts[enrolment.Name], random)
+	m.id = enrolment.Member
 	return m, nil
 }
 
@@ -192,7 +192,7 @@ func (w *Workload) createAndDownloadRun(ctx context.Context) (err error) {
 	for index := range w.values {
 		w.values[index] = (random.Float32() - 0.5) / 32
 	}
-	specification := buildSpecification(w.tensors)
+	specification := buildSpecification(buildLayout(w.config.ParameterCount))
 	var attachments [][]byte
 	if w.config.HasCoordinateMap {
 		attachments = append(attachments, addIdentityMap(&specification))
@@ -200,6 +200,10 @@ func (w *Workload) createAndDownloadRun(ctx context.Context) (err error) {
 	settings := w.config.getRunSettings()
 	if w.config.isShared() {
 		w.Run, err = w.waitForGenerators(ctx)
+		w.generator.getFirstPlan = func() protocol.Plan {
+			manifest, _, _ := w.operator.Client.GetManifest(context.WithoutCancel(ctx), w.Run, 1) // A failure shows as a wrong sum.
+			return manifest.Plan
+		}
 	}
 	if err == nil && w.Run.IsZero() {
 		w.Run, err = w.operator.CreateRun(ctx, namePrefix+"run", settings, specification, w.values, attachments...)
@@ -218,7 +222,7 @@ func (w *Workload) createAndDownloadRun(ctx context.Context) (err error) {
 	}
 	defer w.isShaped.Store(true)
 	return w.runOnMembers(ctx, func(ctx context.Context, m *member) (err error) {
-		if m.index%((len(w.members)+applierCount-1)/applierCount) != 0 {
+		if m.index%((len(w.members)+applierCount-1)/applierCount) != 0 || (m.index > 0 && w.config.ParameterCount > singleApplierSize) {
 			return nil
 		}
 		if m.model, err = model.NewModel(w.Run, w.config.ParameterCount); err != nil {
@@ -249,6 +253,7 @@ func (w *Workload) registerRoster(ctx context.Context) error {
 	}
 	for _, entry := range status.Members {
 		if contractCount, found := w.contractCounts[entry.Name]; found || w.config.isShared() {
+			w.memberContractCounts[entry.ID] = entry.ContractCount
 			key, isSimulated := keys[entry.ID]
 			if !isSimulated {
 				key = entry.PublicKey

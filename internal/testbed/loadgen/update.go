@@ -14,6 +14,8 @@ const (
 	magnitudeSpread = 0.15
 	// tailScale is the mean excess of a selected entry over the top-k threshold, in units of that threshold.
 	tailScale = 0.25
+	// normPerMagnitude is the root mean square of such entries over their median.
+	normPerMagnitude = 1.087
 	// oversampling compensates for slots that share a coordinate.
 	oversampling = 1.25
 )

@@ -29,8 +29,7 @@ func generateRound(t *testing.T, partitioning *codec.Partitioning, config Config
 		input.Members = append(input.Members, recipe.Statistics{Weight: min(weightCap, computeContractCount(rank, memberCount))})
 	}
 	plan, random := recipe.PlanRound(settings, recipe.CreateState(nil, nil, config.HasCoordinateMap), input), rand.New(rand.NewPCG(1, 2))
-	shared := model.buildProfile(buildLayout(input.ParameterCount), 1, round)
-	shared.restrictToPartitions(partitioning, plan)
+	shared := model.buildRoundProfile(partitioning, plan, 1, round)
 	sums, entryCounts = make([]int32, input.ParameterCount), make([]int, input.ParameterCount)
 	for rank, statistics := range input.Members {
 		if rank%5%2 == 1 {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/recipe"
 	"sparsemerge/internal/operator"
 	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/testbed/history"
@@ -38,14 +36,15 @@ type Workload struct {
 	operator       *operator.Operator
 	startTime      time.Time
 	partitioning   *codec.Partitioning
-	tensors        []tensor
 	contractCounts map[string]uint32
 	members        []*member
 	hostileMembers []*member
 	trainers       []*Trainer
 	recorder       *recorder
 	isShaped       atomic.Bool
-	generatorSlots chan struct{}
+	generator      *generator
+	// memberContractCounts has the members of all generators, by id.
+	memberContractCounts map[uint32]uint32
 
 	// values hold appliedVersion, which exceeds checkedVersion until its check is complete.
 	values         []float32
@@ -53,34 +52,6 @@ type Workload struct {
 	checkedVersion atomic.Uint32
 	// auditSequence is that of the last record that readWeightLimits has seen.
 	auditSequence uint64
-
-	profileMutex sync.Mutex
-	profile      *profile
-	profileRound uint32
-	magnitude    float64
-}
-
-// getProfile returns the profile of a round, and the members' median magnitude. That magnitude is the one that the first
-// plan assumes, so that every round has the level distribution of a run in its steady state.
-func (w *Workload) getProfile(descriptor *protocol.Descriptor) (*profile, float64) {
-	w.profileMutex.Lock()
-	defer w.profileMutex.Unlock()
-	if w.profile == nil {
-		w.magnitude = getAssumedMagnitude(descriptor.Plan, w.config.getRunSettings().Learning)
-	}
-	if descriptor.Round == w.profileRound {
-		return w.profile, w.magnitude
-	}
-	shared := w.config.getUpdateModel().buildProfile(w.tensors, w.config.Seed, descriptor.Round)
-	shared.restrictToPartitions(w.partitioning, descriptor.Plan)
-	if descriptor.Round > w.profileRound {
-		w.profile, w.profileRound = shared, descriptor.Round
-	}
-	return shared, w.magnitude
-}
-
-func getAssumedMagnitude(plan recipe.Plan, settings recipe.Settings) float64 {
-	return plan.Step / (min(settings.StepRatio, 2) * plan.ReferenceWeight)
 }
 
 // RunRounds runs and checks rounds until isDone, which it calls between versions.
