@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/digest"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 const bulkBlobSize = 256 << 10
@@ -56,16 +55,10 @@ func TestSlowBlobLinksDoNotCountAsFailing(t *testing.T) {
 func TestLeaderOnASlowLinkIsReplaced(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 3)
-	leader, _ := cluster.findRoles()
+	leader, followers := cluster.findRoles()
 	cluster.replicas[leader].beforeBulkWrite.Store(new(func() error { time.Sleep(500 * time.Millisecond); return nil }))
-	require.NoError(t, cluster.submitBlob(leader, newRandomBlob(bulkBlobSize)))
-	err := errors.New("no follower reports the slow leader, so it does not step down")
-	for id := range cluster.replicas {
-		if len(cluster.getNode(id).GetStatus().FailingSources) > 0 {
-			err = nil
-		}
-	}
-	knownbug.ExpectFailure(t, "A leader on a slow link keeps leading", err)
+	require.NoError(t, cluster.submitBlob(followers[0], newRandomBlob(bulkBlobSize)))
+	cluster.waitForStatus(leader, func(status Status) bool { return status.Leader != leader && status.Leader != 0 })
 }
 
 func TestSourceThatWaitsForItsDiskDoesNotCountAsFailing(t *testing.T) {

@@ -43,7 +43,7 @@ func (n *Node) RunLoop(ctx context.Context) error {
 	close(n.stopped)
 	err := group.Wait()
 	n.transport.Close()
-	n.fetches.Wait()
+	n.workers.Wait()
 	return errors.Join(err, n.closeFiles())
 }
 
@@ -53,6 +53,7 @@ func (n *Node) runEventLoop(ctx context.Context, writes chan<- *consensus.Write,
 	ticker := time.NewTicker(consensus.TickInterval)
 	defer ticker.Stop()
 	var queuedTasks []*consensus.Task
+	cancelMeasurement := func() {}
 	for {
 		output := n.core.FlushOutput()
 		if output.Err != nil {
@@ -60,6 +61,10 @@ func (n *Node) runEventLoop(ctx context.Context, writes chan<- *consensus.Write,
 		}
 		n.publishStatus()
 		n.dispatchOutput(ctx, output)
+		if output.Measurement != nil {
+			cancelMeasurement()
+			cancelMeasurement = n.startMeasurement(ctx, *output.Measurement)
+		}
 		if output.Write != nil {
 			writes <- output.Write
 		}
@@ -94,7 +99,7 @@ func (n *Node) dispatchOutput(ctx context.Context, output consensus.Output) {
 		n.completeRequest(result)
 	}
 	if len(output.Fetches) > 0 {
-		n.fetches.Go(func() { n.runFetches(ctx, output.Fetches) })
+		n.workers.Go(func() { n.runFetches(ctx, output.Fetches) })
 	}
 }
 
@@ -120,10 +125,8 @@ func (n *Node) runWrites(ctx context.Context, writes <-chan *consensus.Write) {
 		case <-ctx.Done():
 			return
 		case write := <-writes:
-			start := time.Now()
 			err := n.log.PersistWrite(write)
-			latency := time.Since(start)
-			n.notifyCore(func() { n.core.CompleteWrite(latency, err) })
+			n.notifyCore(func() { n.core.CompleteWrite(err) })
 		}
 	}
 }

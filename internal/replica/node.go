@@ -101,7 +101,7 @@ type Node struct {
 	lastRequestID atomic.Uint64
 	status        atomic.Pointer[Status]
 	probeError    atomic.Pointer[error]
-	fetches       sync.WaitGroup
+	workers       sync.WaitGroup
 }
 
 // OpenNode locks the data directory and loads the replica. Run starts it and releases the lock.

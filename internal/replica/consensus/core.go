@@ -74,6 +74,8 @@ type Output struct {
 	Tasks []*Task
 	// Fetches must each be reported to CompleteFetch.
 	Fetches []Fetch
+	// Measurement, unless nil, must be started.
+	Measurement *Measurement
 	// Results complete the requests passed to ProposeRequest and RequestReadIndex.
 	Results []Result
 	// Addresses, unless nil, replaces the set of replicas that the transport connects to.
@@ -95,15 +97,16 @@ type Core struct {
 	role   raft.StateType
 	term   uint64
 
-	formation formationState
-	repairs   repairState
-	storage   storageState
-	applied   applyState
-	holding   holdingState
-	election  electionState
-	requests  requestState
-	reads     readState
-	recovery  *recoveryState // nil once the replica has caught up
+	formation   formationState
+	repairs     repairState
+	storage     storageState
+	applied     applyState
+	holding     holdingState
+	election    electionState
+	measurement measurementState
+	requests    requestState
+	reads       readState
+	recovery    *recoveryState // nil once the replica has caught up
 }
 
 // NewCore returns the Core of a starting replica. The driver must call FlushOutput before anything else.

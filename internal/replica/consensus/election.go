@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -60,18 +61,13 @@ func (c *Core) isSilent(peer uint64) bool {
 
 // isIsolated reports whether a majority of the voters has been silent for an election timeout.
 func (c *Core) isIsolated() bool {
-	return !c.hasMajority(func(id uint64) bool { return !c.isSilent(id) })
-}
-
-// hasMajority reports whether this replica and the selected peers are a majority of the voters, or none are known.
-func (c *Core) hasMajority(isSelected func(peer uint64) bool) bool {
-	voters, selectedCount := c.applied.membership.Voters, 0
+	voters, heardCount := c.applied.membership.Voters, 0
 	for _, id := range voters {
-		if id == c.config.ID || isSelected(id) {
-			selectedCount++
+		if id == c.config.ID || !c.isSilent(id) {
+			heardCount++
 		}
 	}
-	return len(voters) == 0 || selectedCount > len(voters)/2
+	return len(voters) > 0 && heardCount <= len(voters)/2
 }
 
 func (c *Core) tickElection() {
@@ -79,21 +75,20 @@ func (c *Core) tickElection() {
 	if c.tickCount%healthTicks == 0 {
 		c.broadcastHealth()
 	}
-	if c.role == raft.StateLeader && c.isIsolated() {
+	if c.drainReady(); c.role == raft.StateLeader && c.isIsolated() {
 		c.advanceTerm(c.term + 1) // Raft's own check takes up to twice as long, while the heartbeats prevent an election
 		c.broadcastHealth()
 	}
 	if c.role == raft.StateLeader {
 		c.node.Tick()
-		c.checkLeaderDisk()
-		c.checkLeaderBlobLinks()
+		c.tickMeasurement()
 		return
 	}
 	if election.silentTicks++; election.silentTicks >= electionTicks {
 		_ = c.node.ForgetLeader() // never fails
 	}
 	isPersistingVote := c.role == raft.StateCandidate && c.storage.current != nil
-	isYielding := (c.getDiskError() != nil || !c.isIsolated() && !c.hasBlobQuorum()) && c.tickCount%4 != 0 // lets a healthy replica campaign first
+	isYielding := (c.getDiskError() != nil || c.hasRecentlyResigned()) && c.tickCount%4 != 0 // lets a healthy replica campaign first
 	if c.recovery != nil || c.storage.failure != nil || isPersistingVote || isYielding {
 		return
 	}
@@ -136,6 +131,7 @@ func (c *Core) observeRole() {
 		c.failSentRequests("the leader changed")
 	}
 	c.leader, c.role, c.term = status.Lead, status.RaftState, status.GetTerm()
+	c.resetMeasurements()
 	if c.leader != raft.None {
 		c.config.Logger.Info("leader elected", "leader", c.leader, "term", c.term)
 		election.candidacyCount, c.requests.leaderlessTicks = 0, 0
@@ -167,12 +163,17 @@ func (c *Core) ReportLostBlob(name digest.Digest, err error) {
 
 // stepDown ends the leadership. The caller must have a reason to yield in tickElection, so that another replica wins.
 func (c *Core) stepDown() {
+	c.drainReady() // updates c.term
 	c.advanceTerm(c.term + 1)
 	c.election.countdown = electionTicks
 }
 
-// advanceTerm makes this replica a follower without a leader in term.
+// advanceTerm makes this replica a follower without a leader in term, which must exceed its own. Raft has no call for that,
+// but it adopts the higher term of any message, and MsgForgetLeader has no other effect.
 func (c *Core) advanceTerm(term uint64) {
-	c.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+	checkInvariant(c.node.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term}))
+	if status := c.node.BasicStatus(); status.GetTerm() != term || status.RaftState != raft.StateFollower || status.Lead != raft.None {
+		checkInvariant(fmt.Errorf("expected a follower without a leader in term %d, got %+v", term, status))
+	}
 	c.drainReady()
 }

@@ -28,7 +28,7 @@ func TestRecoveryKeepsEntryThatFailedDiskDoesNotKnowAsCommitted(t *testing.T) {
 			follower.crashProcess(false)
 		}
 		if seed%2 == 1 { // a failing write becomes older than diskTimeout
-			failed.processEvent(failed.core.measureDisk)
+			failed.processEvent(func() { failed.core.storage.next.required = true })
 			s.runFor(2 * diskTimeout)
 		}
 		rebootReplicas(leader, followers[1], followers[2], followers[3])

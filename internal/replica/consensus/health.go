@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,15 +16,6 @@ const (
 	// blobFailureTicks is how long a replica reports a disk error after it failed to store, read or repair a blob.
 	blobFailureTicks = 100
 
-	// A leader transfers its leadership if its write latency exceeds slowDiskFactor times a follower's plus slowDiskMargin.
-	slowDiskFactor = 4
-	slowDiskMargin = 30 * time.Millisecond
-	// A proposal or a write that has waited for slowWriteThreshold makes the replicas measure their disks.
-	slowWriteThreshold = 250 * time.Millisecond
-	// hungDuration is the age from which one unfinished write counts as the leader's write latency.
-	hungDuration = 1500 * time.Millisecond
-	// hungBlobDuration is the same for an operation on a blob, which is larger and competes with others.
-	hungBlobDuration = 3 * time.Second
 	// diskTimeout is the age from which an unfinished operation is a disk error.
 	diskTimeout = 10 * time.Second
 )
@@ -36,33 +28,21 @@ type Health struct {
 	Isolated bool
 	// ReceiverIsSilent reports that the replica has not heard the receiver for an election timeout.
 	ReceiverIsSilent bool
-	// ReceiverIsFailingSource reports that blob transfers from the receiver to the replica fail.
-	ReceiverIsFailingSource bool
-	// LacksBlobQuorum reports that the replica exchanges blobs with no majority, so that it should not lead.
-	LacksBlobQuorum bool
-	// WriteLatency is the greater of the median and the last of the recent log writes.
-	WriteLatency time.Duration
-	// WriteAge is how long the oldest log write or blob operation in progress has taken so far.
-	WriteAge time.Duration
 	// HoldingSnapshot reports that the replica is fetching the blobs of a snapshot.
 	HoldingSnapshot bool
 	// HasLostBlobs reports that the log refers to a blob that no member has.
 	HasLostBlobs bool
+	// Measurement is the latest one of the replica. The followers repeat that of the leader.
+	Measurement Measurement
 }
 
 // getDiskError returns the reason why this replica should not lead, or nil.
 func (c *Core) getDiskError() error {
-	if c.storage.failure == nil && c.isDiskHung() {
-		return fmt.Errorf("a file operation has not returned for %v", diskTimeout)
-	}
-	return c.getDiskFailure()
-}
-
-// getDiskFailure returns the recent error of a file operation, or nil. It is nil for a disk that only hangs.
-func (c *Core) getDiskFailure() error {
 	switch {
 	case c.storage.failure != nil:
 		return c.storage.failure
+	case c.isDiskHung():
+		return fmt.Errorf("a file operation has not returned for %v", diskTimeout)
 	case c.tickCount < c.election.blobFailureTick+blobFailureTicks:
 		return c.election.blobFailure
 	default:
@@ -107,22 +87,13 @@ func (c *Core) getWriteAge() time.Duration {
 	return c.getDurationSince(c.storage.current.startTick)
 }
 
-// measureDisk starts an empty log write unless one is in progress.
-func (c *Core) measureDisk() {
-	c.storage.next.required = c.storage.next.required || c.storage.current == nil
-}
-
 func (c *Core) broadcastHealth() {
 	health := Health{
 		Eligible: c.recovery == nil && c.getDiskError() == nil, Isolated: c.isIsolated(),
-		WriteAge: max(c.getWriteAge(), c.getBlobOperationAge()), HoldingSnapshot: c.isHoldingSnapshot() && !c.isDiskHung(),
-		HasLostBlobs: c.repairs.lostCount > 0, LacksBlobQuorum: !c.hasBlobQuorum(),
-	}
-	if latencies := c.storage.latencies; len(latencies) > 0 {
-		health.WriteLatency = max(slices.Sorted(slices.Values(latencies))[len(latencies)/2], latencies[len(latencies)-1])
+		HoldingSnapshot: c.isHoldingSnapshot() && !c.isDiskHung(), HasLostBlobs: c.repairs.lostCount > 0, Measurement: c.measurement.Measurement,
 	}
 	for _, id := range c.listPeers() {
-		health.ReceiverIsSilent, health.ReceiverIsFailingSource = c.isSilent(id), c.config.IsFailingSource(id)
+		health.ReceiverIsSilent = c.isSilent(id)
 		c.sendMessage(id, Message{Health: new(health)})
 	}
 }
@@ -135,8 +106,8 @@ func (c *Core) receiveHealth(from uint64, health Health) {
 	if from != c.leader {
 		return
 	}
-	if health.WriteAge >= slowWriteThreshold {
-		c.measureDisk() // a stall of a disk that the replicas share must not look like the leader's own
+	if c.measurement.Tolerance = health.Measurement.Tolerance; health.Measurement.ID != c.measurement.ID && health.Measurement.ID != 0 {
+		c.startMeasurement(health.Measurement)
 	}
 	if health.Isolated {
 		c.election.countdown = c.getCampaignStagger()
@@ -144,61 +115,23 @@ func (c *Core) receiveHealth(from uint64, health Health) {
 	}
 }
 
-// checkLeaderDisk transfers the leadership if the leader's disk is full, hung or much slower than a
-// follower's, because every command waits for the leader's copy of its blobs.
-func (c *Core) checkLeaderDisk() {
-	if held := c.requests.held; len(held) > 0 && c.tickCount%healthTicks == 0 && c.getDurationSince(held[0].startTick) >= slowWriteThreshold {
-		c.measureDisk()
-	}
-	var latency time.Duration
-	if len(c.storage.latencies) == latencySampleCount {
-		latency = slices.Min(c.storage.latencies)
-	}
-	if age := c.getWriteAge(); age >= hungDuration {
-		latency = max(latency, age)
-	}
-	if age := c.getBlobOperationAge(); age >= hungBlobDuration {
-		latency = max(latency, age)
-	}
-	diskError := c.getDiskFailure() // A hung disk counts only by its latency, because the followers may share the stall.
-	if diskError == nil && latency < slowDiskMargin {
-		return
-	}
-	if diskError != nil && !c.canPeersCommit() {
-		return // A successor would serve no read before its first commit, whereas this leader still confirms reads.
-	}
-	successor := c.selectSuccessor()
-	if successor == raft.None || c.node.BasicStatus().LeadTransferee != raft.None {
-		return
-	}
-	health := c.election.health[successor]
-	if diskError != nil || latency > slowDiskFactor*max(health.WriteLatency, health.WriteAge)+slowDiskMargin {
-		c.config.Logger.Warn("transferring the leadership because the disk is slow or failing",
-			"successor", successor, "write_latency", latency, "error", diskError)
-		c.storage.latencies = nil
-		c.node.TransferLeader(successor)
-	}
-}
-
-// canPeersCommit reports whether a majority of the voters may store entries without this replica. A silent peer counts,
-// because another one may reach it.
-func (c *Core) canPeersCommit() bool {
-	voters, peerCount := c.applied.membership.Voters, 0
-	for _, id := range voters {
-		if id != c.config.ID && (c.election.health[id].Eligible || c.isSilent(id)) {
-			peerCount++
-		}
-	}
-	return peerCount > len(voters)/2
-}
-
-// selectSuccessor returns the eligible follower with the longest log among those that hear this replica, or raft.None.
-func (c *Core) selectSuccessor() (successor uint64) {
+// selectSuccessor returns the fastest of the eligible followers that hear this replica and that isSelected accepts, or raft.None.
+// A longer log decides between equally fast ones.
+func (c *Core) selectSuccessor(isSelected func(Measurement) bool) (successor uint64) {
+	var bestDuration time.Duration
 	var bestMatch uint64
 	c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if health := c.election.health[id]; health.Eligible && !health.ReceiverIsSilent && !health.LacksBlobQuorum && slices.Contains(c.applied.membership.Voters, id) &&
-			c.tickCount-c.election.contactTicks[id] <= 2*healthTicks && progress.Match > bestMatch {
-			successor, bestMatch = id, progress.Match
+		health := c.election.health[id]
+		if !health.Eligible || health.ReceiverIsSilent || !isSelected(health.Measurement) || progress.Match == 0 ||
+			!slices.Contains(c.applied.membership.Voters, id) || c.tickCount-c.election.contactTicks[id] > 2*healthTicks {
+			return
+		}
+		duration := measurementTimeout
+		if health.Measurement.isFinished() {
+			duration = health.Measurement.getLongestDuration().Truncate(slowMargin)
+		}
+		if successor == raft.None || cmp.Or(cmp.Compare(duration, bestDuration), cmp.Compare(bestMatch, progress.Match)) < 0 {
+			successor, bestDuration, bestMatch = id, duration, progress.Match
 		}
 	})
 	return successor
@@ -209,7 +142,7 @@ func (c *Core) TransferLeadership() {
 	if c.role != raft.StateLeader || c.node.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	if successor := c.selectSuccessor(); successor != raft.None {
+	if successor := c.selectSuccessor(func(Measurement) bool { return true }); successor != raft.None {
 		c.node.TransferLeader(successor)
 	}
 }

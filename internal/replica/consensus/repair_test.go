@@ -69,7 +69,7 @@ func TestStallOfSharedDiskBeyondDiskTimeoutCausesNoElection(t *testing.T) {
 	for seed := range uint64(20) {
 		s := newSimulator(seed, 3)
 		leader, _ := s.startCluster(t)
-		for range 2 * latencySampleCount {
+		for range 18 {
 			s.requireCommit(t, leader)
 		}
 		term := s.getLastTerm()

@@ -175,7 +175,7 @@ func TestSlowDiskDoesNotSlowMajority(t *testing.T) {
 	s := newSimulator(1, 3)
 	slow, _ := s.startCluster(t)
 	slow.diskLatency = 500 * time.Millisecond
-	for range 2 * latencySampleCount {
+	for range 18 {
 		s.requireCommit(t, slow)
 	}
 	require.NotEqual(t, slow.id, s.findLeader().id)
@@ -290,7 +290,7 @@ func TestStallOfSharedDiskCausesNoElection(t *testing.T) {
 	for seed := range uint64(50) {
 		s := newSimulator(seed, 3)
 		leader, _ := s.startCluster(t)
-		for range 2 * latencySampleCount {
+		for range 18 {
 			s.requireCommit(t, leader)
 		}
 		term := s.getLastTerm()

@@ -95,11 +95,13 @@ type simulatedReplica struct {
 	diskLatency      time.Duration
 	isDiskFull       bool
 	isBlobVolumeHung bool
-	isDown           bool // prevents a start
-	damageCount      int
-	isDamaged        bool // from the loss of the disk until the end of the recovery
-	pausedUntil      time.Duration
-	pausedEvents     []func()
+	// processorDelay and blobLinkDelay are added to each task and to each blob transfer of this replica.
+	processorDelay, blobLinkDelay time.Duration
+	isDown                        bool // prevents a start
+	damageCount                   int
+	isDamaged                     bool // from the loss of the disk until the end of the recovery
+	pausedUntil                   time.Duration
+	pausedEvents                  []func()
 
 	// blobLimit, unless 0, is the number of blobs that fit on the disk.
 	blobLimit       int
@@ -253,8 +255,11 @@ func (r *simulatedReplica) processEvent(run func()) {
 	if output.Write != nil {
 		r.startWrite(output.Write)
 	}
+	if output.Measurement != nil {
+		r.startMeasurement(*output.Measurement)
+	}
 	for _, task := range output.Tasks {
-		r.taskDeadline = max(r.taskDeadline, s.now) + s.drawDuration(r.diskLatency/2)
+		r.taskDeadline = max(r.taskDeadline, s.now) + s.drawDuration(r.diskLatency/2) + r.processorDelay
 		r.scheduleWhileRunning(r.taskDeadline-s.now, func() {
 			checkInvariant(task.RunTask(r.machine))
 			r.core.CompleteTask(task)
@@ -276,17 +281,16 @@ func (r *simulatedReplica) drawDiskLatency() time.Duration {
 func (r *simulatedReplica) startWrite(write *Write) {
 	r.checkBlobs(write, "is writing")
 	r.currentWrite = write
-	latency := r.drawDiskLatency()
-	r.scheduleWhileRunning(latency, func() {
+	r.scheduleWhileRunning(r.drawDiskLatency(), func() {
 		if r.currentWrite = nil; r.isDiskFull {
-			r.core.CompleteWrite(latency, ErrDiskFailed)
+			r.core.CompleteWrite(ErrDiskFailed)
 			return
 		}
 		r.disk.appendWrite(write)
 		if r.marker = nil; write.Recovered {
 			r.marker = new(write.WriteID)
 		}
-		r.core.CompleteWrite(latency, nil)
+		r.core.CompleteWrite(nil)
 	})
 }
 
@@ -353,7 +357,7 @@ func (r *simulatedReplica) fetchBlob(name digest.Digest) {
 		case s.blockedBlobLinks[link{source.id, r.id}]:
 			cause, s.failureEndTimes[link{source.id, r.id}] = errors.New("the transfer failed"), s.now+15*time.Second
 		case source.HasBlob(name) || source.bufferedBlobs[name]:
-			r.scheduleWhileRunning(2*s.latency, func() { r.storeBlob(name, func(err error) { core.CompleteFetch(name, err) }) })
+			r.scheduleWhileRunning(2*s.latency+r.blobLinkDelay+source.blobLinkDelay, func() { r.storeBlob(name, func(err error) { core.CompleteFetch(name, err) }) })
 			return
 		case source != r:
 			source.scheduleWhileRunning(s.latency, func() { source.core.ReportLostBlob(name, errors.New("blob not found")) })

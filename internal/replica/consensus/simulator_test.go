@@ -224,7 +224,7 @@ func (s *simulator) submitCommand(origin *simulatedReplica, onResult func(error)
 				origin.bufferedBlobs[name] = true
 				origin.storeBlob(name, func(error) { delete(origin.bufferedBlobs, name) })
 			} else if !s.blockedLinks[route] && !s.blockedBlobLinks[route] && s.random.IntN(10) > 0 {
-				receiver.scheduleWhileRunning(s.drawLinkDelay(route), func() { receiver.storeBlob(name, func(error) {}) })
+				receiver.scheduleWhileRunning(s.drawLinkDelay(route)+origin.blobLinkDelay+receiver.blobLinkDelay, func() { receiver.storeBlob(name, func(error) {}) })
 			}
 		}
 		release := origin.PinBlobs(name)

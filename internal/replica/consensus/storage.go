@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,10 +9,7 @@ import (
 	"sparsemerge/internal/format/digest"
 )
 
-const (
-	writeRetryTicks    = 10
-	latencySampleCount = 9
-)
+const writeRetryTicks = 10
 
 // batch is a write together with everything that waits for it.
 type batch struct {
@@ -50,7 +46,6 @@ type storageState struct {
 	// failure is the error of current, which is written again at retryTick.
 	failure   error
 	retryTick int
-	latencies []time.Duration
 
 	// The durable snapshot.
 	snapshotIndex uint64
@@ -229,7 +224,7 @@ func (c *Core) startWrite() (completed bool) {
 
 // CompleteWrite reports the outcome of Output.Write. A failed write is repeated until it succeeds; until
 // then the replica acknowledges nothing and does not vote.
-func (c *Core) CompleteWrite(latency time.Duration, err error) {
+func (c *Core) CompleteWrite(err error) {
 	storage := &c.storage
 	if err != nil {
 		if storage.failure == nil {
@@ -251,8 +246,6 @@ func (c *Core) CompleteWrite(latency time.Duration, err error) {
 		if write.Snapshot != nil {
 			c.installSnapshot(write.Snapshot, completed.content)
 		}
-		storage.latencies = append(storage.latencies, latency)
-		storage.latencies = storage.latencies[max(0, len(storage.latencies)-latencySampleCount):]
 	}
 	c.deliverResponses(completed)
 	c.checkCaughtUp()

@@ -114,6 +114,7 @@ func (t *Transport) NewHandler() http.Handler {
 	mux.Handle("POST "+blobsPath, t.adaptHandler(t.requireLease(t.servePush)))
 	mux.Handle("GET "+blobsPath+"/{digest}", t.adaptHandler(t.requireLease(t.serveBlob)))
 	mux.Handle("POST "+offersPath+"/{digest}", t.adaptHandler(t.requireLease(t.serveOffer)))
+	mux.Handle("POST "+samplePath, t.adaptHandler(t.requireLease(t.serveSample)))
 	return mux
 }
 
