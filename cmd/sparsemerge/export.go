@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +21,7 @@ func newExportCommand() *cobra.Command {
 		Short: "Write a version as a PEFT adapter directory",
 		Long: "Download a version, verify it against its signed manifest, and write a directory that\n" +
 			"PeftModel.from_pretrained loads. The default is the result of the newest run, or its best version while it\n" +
-			"is active. If the result is undecided, name a version. training.json in DIRECTORY names the version.",
+			"is active. If the result is undecided, name a version. README.md in DIRECTORY describes it.",
 		Example: "  sparsemerge export adapter",
 		Args:    cobra.ExactArgs(1),
 		PreRun:  reduceHeapGrowth,
@@ -58,6 +59,11 @@ func newExportCommand() *cobra.Command {
 		export, err := cluster.ExportVersion(ctx, run.ID, *version, arguments[0])
 		if err != nil {
 			return err
+		}
+		if isWritten, err := operator.WriteModelCard(run, export); err != nil {
+			return fmt.Errorf("write the model card: %w", err)
+		} else if !isWritten {
+			slog.Warn("the export has no model card, because the directory has another README.md", "directory", export.Directory)
 		}
 		result := exportResult{Export: export, BestVersion: run.BestVersion, LastVersion: run.Version, IsPublic: run.IsResultPublic && *version == run.ResultVersion}
 		return printMessage(command, result, "Exported version %d of run %q to %s.%s", export.Version, run.Name, export.Directory, describeBestVersion(run, export.Version))

@@ -54,6 +54,9 @@ func (o *Operator) ExportVersion(ctx context.Context, run protocol.RunID, versio
 	if err := os.Remove(filepath.Join(directory, labelFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Export{}, err
 	}
+	if err := removeModelCard(directory); err != nil {
+		return Export{}, err
+	}
 	if err := adapter.WriteVersion(durable.WriteWithDirectory, directory, exported); err != nil {
 		return Export{}, err
 	}

@@ -1,0 +1,1 @@
+"""Converts an exported adapter for inference servers."""
