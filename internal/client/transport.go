@@ -15,6 +15,9 @@ import (
 	"sparsemerge/internal/platform/tcp"
 )
 
+// ErrProxyCredentials reports the status 407 of an HTTP proxy.
+var ErrProxyCredentials = errors.New("the proxy requires authentication, or refuses the credentials")
+
 // TransportOptions adjust how connections are made.
 type TransportOptions struct {
 	// Proxy is the URL of an HTTP CONNECT proxy. If it is empty, UseEnvironmentProxy decides.
@@ -37,6 +40,12 @@ func NewHTTPClient(tlsConfig *tls.Config, options TransportOptions) *http.Client
 		Protocols:           new(http.Protocols),
 	}
 	transport.Protocols.SetHTTP1(true)
+	transport.OnProxyConnectResponse = func(_ context.Context, _ *url.URL, _ *http.Request, response *http.Response) error {
+		if response.StatusCode == http.StatusProxyAuthRequired {
+			return ErrProxyCredentials
+		}
+		return nil
+	}
 	if transport.DialContext == nil {
 		transport.DialContext = tcp.Dial
 	}

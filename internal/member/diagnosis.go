@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"syscall"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
 )
@@ -46,6 +47,8 @@ func suggestFix(err error) string {
 	}
 	_, isTransportError := errors.AsType[*url.Error](err)
 	switch {
+	case errors.Is(err, client.ErrProxyCredentials):
+		return "correct the user and password of proxy in " + ConfigFileName + " or, if that is empty, of HTTPS_PROXY: http://user:password@host:port"
 	case errors.Is(err, identity.ErrWrongAuthority):
 		return "exempt the coordinators from TLS inspection"
 	case errors.Is(err, identity.ErrRevoked):

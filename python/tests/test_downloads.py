@@ -1,21 +1,25 @@
 """What the trainer requests from a model hub, and how it shows the agent's downloads."""
 
+import contextlib
 import hashlib
 import http.server
 import io
 import json
 import os
+import select
 import shutil
+import socket
 import subprocess
 import sys
 import threading
 import types
 
 import torch
-from consortium import wait_until
-from tiny_models import VOCABULARY_SIZE
-from transformers import AutoModelForCausalLM
+from consortium import TIMEOUT_SECONDS, wait_until
+from tiny_models import VOCABULARY_SIZE, create_model
+from transformers import AutoModelForCausalLM, AutoTokenizer
 
+import sparsemerge
 from sparsemerge.agent.progress import format_wait, show_downloads
 
 LOAD_SCRIPT = """
@@ -96,3 +100,40 @@ def test_download_is_a_bar_on_a_terminal_and_a_line_in_the_log(monkeypatch):
         wait_until(terminal.getvalue)
     assert "downloading version 0:  25%" in terminal.getvalue()
     assert format_wait(status) == "downloading version 0: 35.0 of 140.0 MB"
+
+
+def test_base_model_is_requested_through_the_proxy_of_the_member(consortium, base_directory, contracts_directory):
+    member_directory = consortium.enroll_member("firm")
+    tokenizer, initial_directory = AutoTokenizer.from_pretrained(base_directory), consortium.directory / "initial"
+    sparsemerge.save_initial_adapter(create_model(base_directory), tokenizer, initial_directory, calibrate=False)
+    path = initial_directory / "adapter_config.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"base_model_name_or_path": "example/base"}))
+    consortium.create_run(initial_directory, rounds=1)
+    targets = []
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def do_CONNECT(self):
+            targets.append(self.path)
+            if self.path == hub_address:
+                return self.send_error(403)
+            with contextlib.suppress(OSError), socket.create_connection(tuple(self.path.split(":"))) as upstream:
+                self.connection.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
+                peers = {self.connection: upstream, upstream: self.connection}
+                while data := (source := select.select(list(peers), [], [])[0][0]).recv(65536):
+                    peers[source].sendall(data)
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as server, socket.socket() as closed_hub:
+        closed_hub.bind(("127.0.0.1", 0))
+        hub_address = f"127.0.0.1:{closed_hub.getsockname()[1]}"
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        path = member_directory / "member.toml"
+        path.write_text(path.read_text().replace("proxy = ''", f"proxy = 'http://127.0.0.1:{server.server_port}'"))
+        variables = {key: value for key, value in consortium.environment.items() if not key.lower().endswith("_proxy")}
+        consortium.environment = variables | {"HF_ENDPOINT": f"https://{hub_address}", "HF_HUB_OFFLINE": "0"}
+        trainer = consortium.start_trainer(member_directory.name, contracts_directory)
+        wait_until(lambda: hub_address in targets or trainer.poll() is not None)
+        trainer.terminate()
+        trainer.wait(TIMEOUT_SECONDS)
+        server.shutdown()
+
+    assert hub_address in targets

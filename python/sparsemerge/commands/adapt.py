@@ -4,6 +4,7 @@ import argparse
 import os
 from pathlib import Path
 
+from sparsemerge.agent.proxy import use_member_proxy
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
 from sparsemerge.commands.scan import add_scan_arguments, open_corpus, run_scan
 from sparsemerge.commands.train import add_directory_argument, add_model_arguments
@@ -46,6 +47,7 @@ def run_adaptation() -> None:
     if arguments.scan_only or arguments.print_text:
         run_scan(arguments)
         return
+    use_member_proxy(arguments.directory)
     adapter_directory = arguments.directory / "adapter"
     record = RunRecord.read_file(adapter_directory)
     if record is None:

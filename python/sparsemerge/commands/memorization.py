@@ -12,6 +12,7 @@ import jinja2
 from tqdm import tqdm
 from transformers import PreTrainedTokenizerBase
 
+from sparsemerge.agent.proxy import use_member_proxy
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
 from sparsemerge.commands.train import add_directory_argument, add_hardware_arguments
 from sparsemerge.documents.contracts import Contract
@@ -111,6 +112,7 @@ def format_report(report: dict[str, Any]) -> str:
 def run_measurement() -> None:
     """Runs the test that the command line describes."""
     arguments = create_parser().parse_args()
+    use_member_proxy(arguments.directory)
     report = measure_memorization(arguments)
     print(json.dumps(report) if arguments.json else format_report(report))
 

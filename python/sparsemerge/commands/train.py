@@ -8,6 +8,7 @@ import os
 from pathlib import Path
 
 from sparsemerge.agent.connection import acquire_trainer_lock
+from sparsemerge.agent.proxy import use_member_proxy
 from sparsemerge.agent.update_hold import UpdateHold
 from sparsemerge.commands.corpus_monitor import CorpusMonitor, monitor_corpus
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
@@ -109,6 +110,7 @@ def run_trainer() -> None:
             raise SparsemergeError("a scan does not store --epsilon or --no-epsilon; pass it when you start training")
         run_scan(arguments)
         return
+    use_member_proxy(arguments.directory)
     hold = UpdateHold(arguments.directory)
     is_main_process = os.environ.get("RANK", "0") == "0"
     if is_main_process and (arguments.directory / "member.toml").exists():  # Otherwise Member reports the cause.
