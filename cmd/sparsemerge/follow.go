@@ -19,7 +19,8 @@ func newRunFollowCommand() *cobra.Command {
 		Short: "Pass a run's versions to an evaluation program, such as sparsemerge-evaluate",
 		Long: "Until the run or the input ends, write successive verified versions to DIRECTORY as a PEFT adapter. For each, print\n" +
 			"{\"version\"}, read {\"loss\", \"base_loss\", \"sample\"} from standard input, store the loss for `sparsemerge status`,\n" +
-			"and print {\"run\", \"curve\"}. Each message is one line of JSON. \"sample\" is any name of the held-out data.",
+			"and print {\"run\", \"curve\"}. Each message is one line of JSON. \"sample\" is any name of the held-out data.\n" +
+			"An answer may also have \"scores\": [{\"task\", \"base_score\", \"score\"}], from 0 to 1.",
 		Args:   cobra.ExactArgs(1),
 		PreRun: reduceHeapGrowth,
 	}

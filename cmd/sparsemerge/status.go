@@ -125,12 +125,19 @@ func printCurve(output io.Writer, curve health.CurveReport) {
 	last, nextSeconds := curve.Points[len(curve.Points)-1], 0.0
 	fmt.Fprintf(output, "Operator's loss\t%.4f for the base model\n", curve.BaseLoss)
 	for _, point := range curve.Points {
-		if point.TrainedSeconds >= nextSeconds || point == last {
+		if point.TrainedSeconds >= nextSeconds || point.Version == last.Version {
 			fmt.Fprintf(output, "\t%.4f after %s (version %d)\n", point.Loss, formatSeconds(point.TrainedSeconds), point.Version)
 			nextSeconds = point.TrainedSeconds + last.TrainedSeconds/4
 		}
 	}
 	fmt.Fprintf(output, "\t%s\n", curve.Advice)
+	for _, score := range last.Scores {
+		fmt.Fprintf(output, "Operator's task\t%s\n", describeScore(score, last.Version))
+	}
+}
+
+func describeScore(score protocol.TaskScore, version uint32) string {
+	return fmt.Sprintf("%q: %.3f at version %d, from %.3f for the base model", score.Task, score.Score, version, score.BaseScore)
 }
 
 func describeLoss(point protocol.LossPoint) string {

@@ -23,7 +23,7 @@ const (
 // firstRun is the run that a member's trainer first joined. Its RosterCount grows with that run's roster.
 type firstRun struct {
 	FormatVersion int `toml:"format_version" comment:"The run that this member first joined. To accept others, use [policy] in member.toml."`
-	runSubject
+	protocol.Subject
 	protocol.Disclosure
 }
 
@@ -61,13 +61,13 @@ func findWeakest(disclosures []protocol.Disclosure) protocol.Disclosure {
 
 // recordFirstRun stores offer if it is the member's first, or raises the first run's derived minimum as far as that run
 // has. The caller holds transitionMutex.
-func (a *agent) recordFirstRun(subject runSubject, offer protocol.Disclosure) error {
+func (a *agent) recordFirstRun(subject protocol.Subject, offer protocol.Disclosure) error {
 	first, err := readFirstRun(a.directory)
 	if err != nil {
 		return err
 	}
 	if first == nil {
-		return writeFirstRun(a.directory, firstRun{runSubject: subject, Disclosure: offer})
+		return writeFirstRun(a.directory, firstRun{Subject: subject, Disclosure: offer})
 	}
 	rosterCount, previousMinimum := offer.RosterCount, first.ComputeMinimumUpdates(offer.RosterCount)
 	first.RosterCount = rosterCount
@@ -95,7 +95,7 @@ func inferFirstRun(directory string, run *runState, view client.View) *firstRun 
 	} else if disclosures == nil {
 		disclosures = append(disclosures, protocol.GetDefaultRunSettings().GetDisclosure(run.ID, 0))
 	}
-	return &firstRun{runSubject: subject, Disclosure: findWeakest(disclosures)}
+	return &firstRun{Subject: subject, Disclosure: findWeakest(disclosures)}
 }
 
 // restoreFirstRun precedes the entry into a later run, which deletes what inferFirstRun needs.

@@ -1,8 +1,6 @@
 package member
 
 import (
-	"cmp"
-	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -31,38 +29,13 @@ func (p Policy) validateFields() error {
 	case p.BaseModels != nil && len(p.BaseModels) == 0:
 		return fmt.Errorf("policy.base_models is empty, expected a list such as %s", formatList([]string{"organization/model"}))
 	case p.Objectives != nil && len(p.Objectives) == 0:
-		return fmt.Errorf("policy.objectives is empty, expected a list such as %s", formatList([]string{defaultObjective}))
+		return fmt.Errorf("policy.objectives is empty, expected a list such as %s", formatList([]string{protocol.DefaultObjective}))
 	case p.MaximumEpsilon != nil && !(*p.MaximumEpsilon > 0):
 		return fmt.Errorf("policy.maximum_epsilon is %g, expected above 0, or inf to accept runs without privacy", *p.MaximumEpsilon)
 	case p.MaximumDelta != nil && !(*p.MaximumDelta > 0):
 		return fmt.Errorf("policy.maximum_delta is %g, expected above 0", *p.MaximumDelta)
 	}
 	return nil
-}
-
-// defaultObjective is what trainers train in a run that declares none.
-const defaultObjective = "text"
-
-// runSubject is what a run's signed specification makes a member train.
-type runSubject struct {
-	BaseModel string `toml:"base_model"`
-	Objective string `toml:"objective"`
-}
-
-// parseSubject reads the keys as the trainer does. A struct would also match them in another letter case.
-func parseSubject(encodedSpecification []byte) (runSubject, error) {
-	var specification map[string]json.RawMessage
-	if err := json.Unmarshal(encodedSpecification, &specification); err != nil {
-		return runSubject{}, fmt.Errorf("decode the specification: %w", err)
-	}
-	getText := func(table, key string) string {
-		var fields map[string]any
-		if json.Unmarshal(specification[table], &fields) != nil || fields[key] == nil { // Both tables are optional.
-			return ""
-		}
-		return fmt.Sprint(fields[key])
-	}
-	return runSubject{BaseModel: getText("adapter_config", "base_model_name_or_path"), Objective: cmp.Or(getText("trainer", "objective"), defaultObjective)}, nil
 }
 
 // violation is a property of a run, and the line of [policy] that would accept it.
@@ -82,7 +55,7 @@ type policyCheck struct {
 }
 
 // listViolations returns one violation per key, whose line accepts all of disclosures.
-func (c policyCheck) listViolations(subject runSubject, disclosures []protocol.Disclosure) (violations []violation) {
+func (c policyCheck) listViolations(subject protocol.Subject, disclosures []protocol.Disclosure) (violations []violation) {
 	addViolation := func(isExplicit bool, cause, limit, line, requirement string) {
 		source := "the first run that this member joined had"
 		if isExplicit {

@@ -57,7 +57,7 @@ func listCheckedDisclosures(view client.View) []protocol.Disclosure {
 }
 
 // evaluatePolicy returns nil if the member in directory accepts the run.
-func evaluatePolicy(directory string, check policyCheck, current *state, subject runSubject, disclosures []protocol.Disclosure) *PolicyRefusal {
+func evaluatePolicy(directory string, check policyCheck, current *state, subject protocol.Subject, disclosures []protocol.Disclosure) *PolicyRefusal {
 	if privacy := readPrivacyStatus(directory, current); privacy.isAlwaysRequired() {
 		check.ownBudget = protocol.Privacy{Epsilon: privacy.Epsilon, Delta: privacy.Delta}
 	}
@@ -75,23 +75,23 @@ func evaluatePolicy(directory string, check policyCheck, current *state, subject
 	}
 }
 
-func readSubject(directory string, run *runState) (runSubject, error) {
+func readSubject(directory string, run *runState) (protocol.Subject, error) {
 	content, err := os.ReadFile(filepath.Join(directory, tensorDirectoryName, run.getSpecificationName()))
 	if err != nil {
-		return runSubject{}, err
+		return protocol.Subject{}, err
 	}
-	return parseSubject(content)
+	return protocol.ParseSubject(content)
 }
 
 // cachedSubject caches the subject, because a specification lists every tensor.
 type cachedSubject struct {
-	runSubject
+	protocol.Subject
 	run protocol.RunID
 }
 
-func (a *agent) getSubject(run *runState) (runSubject, error) {
+func (a *agent) getSubject(run *runState) (protocol.Subject, error) {
 	if cached := a.subject.Load(); cached != nil && cached.run == run.ID {
-		return cached.runSubject, nil
+		return cached.Subject, nil
 	}
 	subject, err := readSubject(a.directory, run)
 	if err == nil {
@@ -205,7 +205,7 @@ func checkRunPolicy(directory string, loaded Config, view client.View, encodedSp
 		current = new(state) // checkState reports it.
 	}
 	first, firstError := readFirstRun(directory)
-	subject, err := parseSubject(encodedSpecification)
+	subject, err := protocol.ParseSubject(encodedSpecification)
 	if err := cmp.Or(firstError, err); err != nil {
 		return Finding{Check: "policy", Severity: SeverityFailure, Detail: err.Error()}
 	}

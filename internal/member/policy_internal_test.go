@@ -61,21 +61,21 @@ func TestRefusalNamesTheLinesThatAcceptTheRun(t *testing.T) {
 				if adjust == nil {
 					return nil
 				}
-				created := &run{runSubject: runSubject{"base", "text"}, Disclosure: protocol.GetDefaultRunSettings().GetDisclosure(protocol.RunID{1}, 400)}
+				created := &run{Subject: protocol.Subject{BaseModel: "base", Objective: "text"}, Disclosure: protocol.GetDefaultRunSettings().GetDisclosure(protocol.RunID{1}, 400)}
 				adjust(created)
 				return created
 			}
 			check := policyCheck{parsePolicy(t, test.policy), createRun(test.first), protocol.Privacy{Epsilon: test.ownEpsilon, Delta: 1e-7}}
 			next := createRun(test.next)
 			var lines []string
-			for _, item := range check.listViolations(next.runSubject, []protocol.Disclosure{next.Disclosure}) {
+			for _, item := range check.listViolations(next.Subject, []protocol.Disclosure{next.Disclosure}) {
 				lines = append(lines, item.line)
 			}
 			require.Equal(t, test.expected, lines)
 			if lines != nil {
 				check.Policy = parsePolicy(t, lines...)
 				require.NoError(t, check.validateFields())
-				require.Empty(t, check.listViolations(next.runSubject, []protocol.Disclosure{next.Disclosure}))
+				require.Empty(t, check.listViolations(next.Subject, []protocol.Disclosure{next.Disclosure}))
 			}
 		})
 	}
@@ -87,18 +87,18 @@ func TestOpenRoundIsCheckedBesideTheSettings(t *testing.T) {
 		Round: &protocol.Descriptor{RosterCount: 10, HasUnequalWeights: true},
 	}
 	check := policyCheck{firstRun: &firstRun{Disclosure: *view.Offer}}
-	require.Empty(t, check.listViolations(runSubject{}, listDisclosures(view)), "the member is not in that round")
+	require.Empty(t, check.listViolations(protocol.Subject{}, listDisclosures(view)), "the member is not in that round")
 	view.Member.Weight = 1
-	require.Len(t, check.listViolations(runSubject{}, listDisclosures(view)), 2)
+	require.Len(t, check.listViolations(protocol.Subject{}, listDisclosures(view)), 2)
 }
 
 func TestFirstRunRisesOnlyWithItsOwnMinimum(t *testing.T) {
 	a, settings := &agent{directory: t.TempDir()}, protocol.GetDefaultRunSettings()
 	recordMinimum := func(disclosures ...protocol.Disclosure) int {
-		require.NoError(t, a.recordFirstRun(runSubject{}, findWeakest(disclosures)))
+		require.NoError(t, a.recordFirstRun(protocol.Subject{}, findWeakest(disclosures)))
 		first, err := readFirstRun(a.directory)
 		require.NoError(t, err)
-		require.Empty(t, policyCheck{firstRun: first}.listViolations(runSubject{}, disclosures))
+		require.Empty(t, policyCheck{firstRun: first}.listViolations(protocol.Subject{}, disclosures))
 		return first.ComputeMinimumUpdates(protocol.MaximumMemberCount)
 	}
 	require.Equal(t, 4, recordMinimum(settings.GetDisclosure(protocol.RunID{1}, 1)))
@@ -114,10 +114,10 @@ func TestFirstRunRisesOnlyWithItsOwnMinimum(t *testing.T) {
 }
 
 func TestSubjectIsReadAsTheTrainerReadsIt(t *testing.T) {
-	subject, err := parseSubject([]byte(`{"adapter_config": {"base_model_name_or_path": "used", "BASE_MODEL_NAME_OR_PATH": "ignored"},
+	subject, err := protocol.ParseSubject([]byte(`{"adapter_config": {"base_model_name_or_path": "used", "BASE_MODEL_NAME_OR_PATH": "ignored"},
 		"Adapter_Config": {"base_model_name_or_path": "ignored"}, "trainer": {"objective": null}}`))
 	require.NoError(t, err)
-	require.Equal(t, runSubject{"used", "text"}, subject)
+	require.Equal(t, protocol.Subject{BaseModel: "used", Objective: "text"}, subject)
 }
 
 func TestInvalidPolicyNamesItsKey(t *testing.T) {

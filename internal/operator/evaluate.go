@@ -31,7 +31,8 @@ type Measurement struct {
 	Loss     *float64 `json:"loss"`
 	BaseLoss float64  `json:"base_loss"`
 	// Sample identifies the held-out tokens. Losses of different samples are not comparable.
-	Sample string `json:"sample"`
+	Sample string               `json:"sample"`
+	Scores []protocol.TaskScore `json:"scores,omitempty"`
 }
 
 // storedCurve is the content of the file at getCurvePath.
@@ -158,9 +159,12 @@ func (e *Evaluator) evaluateVersion(ctx context.Context, source *runCopy, point 
 func (e *Evaluator) storePoint(point health.CurvePoint, measurement Measurement) error {
 	path, curve := e.getCurvePath(e.Run), &e.curve
 	if len(curve.Points) > 0 && measurement.Sample != curve.Sample {
-		return fmt.Errorf("%s has losses on other held-out text; use the same --data and --evaluation-tokens, or move that file away", path)
+		return fmt.Errorf("%s has losses on other held-out text; use the same --data, --tasks and --evaluation-tokens, or move that file away", path)
 	}
-	if measurement.Loss == nil {
+	if err := protocol.ValidateTaskScores(measurement.Scores); err != nil {
+		return err
+	}
+	if point.Scores = measurement.Scores; measurement.Loss == nil {
 		slog.Warn("the loss is not finite, so the curve omits this version", "version", point.Version)
 		if curve.NonFiniteVersion = &point.Version; len(curve.Points) == 0 {
 			return nil

@@ -35,6 +35,8 @@ type CurvePoint struct {
 	Version        uint32  `json:"version"`
 	TrainedSeconds float64 `json:"trained_seconds"`
 	Loss           float64 `json:"loss"`
+	// Scores has the same tasks in every point.
+	Scores []protocol.TaskScore `json:"scores,omitempty"`
 }
 
 // CurveReport says whether more training time is worthwhile.

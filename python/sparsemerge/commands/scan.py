@@ -37,13 +37,13 @@ PROBLEMS_FILE_NAME = "data-problems.log"
 Result = TypeVar("Result")
 
 
-def add_selection_arguments(parser: argparse.ArgumentParser) -> None:
+def add_selection_arguments(parser: argparse.ArgumentParser, requires_data: bool = True) -> None:
     """Adds the flags that select files and text."""
     add_list_argument = functools.partial(parser.add_argument, action="extend", nargs="+")
     add_list_argument(
         "--data",
         type=Path,
-        required=True,
+        required=requires_data,
         metavar="PATH",
         help="directory of Word, OpenDocument, RTF, PDF, HTML, text and .jsonl files; may be repeated",
     )
@@ -63,9 +63,9 @@ def add_selection_arguments(parser: argparse.ArgumentParser) -> None:
     add_redaction_arguments(parser)
 
 
-def add_scan_arguments(parser: argparse.ArgumentParser) -> None:
+def add_scan_arguments(parser: argparse.ArgumentParser, requires_data: bool = True) -> None:
     """Adds the flags that run_scan and open_corpus read, apart from --directory."""
-    add_selection_arguments(parser)
+    add_selection_arguments(parser, requires_data)
     parser.add_argument("--scan-only", action="store_true", help="read the contracts, report problems and exit")
     parser.add_argument(
         "--print-text",

@@ -24,29 +24,29 @@ export function getLossLabel(run) {
   return run?.settings.privacy?.epsilon ? "Public-text loss" : "Held-out loss";
 }
 
-// drawChart draws points, each with a position, a loss and a title, and optionally a kind and a label, into element id.
-function drawChart(id, description, points, lastPosition) {
+// drawChart draws points, each with a position, a value and a title, and optionally a kind and a label, into element id.
+export function drawChart(id, description, points, lastPosition) {
   const { width, height } = document.getElementById(id).getBoundingClientRect();
-  const losses = points.map((point) => point.loss);
+  const values = points.map((point) => point.value);
   const positionTicks = listTicks(0, Math.max(lastPosition, 4), Math.max(2, width / 90), 1);
-  const lossTicks = listTicks(Math.min(...losses), Math.max(...losses), 6, 0.001);
+  const valueTicks = listTicks(Math.min(...values), Math.max(...values), 6, 0.001);
   const bottom = height - margin.bottom;
   const getX = createScale(positionTicks, margin.left, width - margin.right);
-  const getY = createScale(lossTicks, bottom, margin.top);
-  const decimalCount = Math.max(...lossTicks.map((tick) => (String(tick).split(".")[1] ?? "").length));
+  const getY = createScale(valueTicks, bottom, margin.top);
+  const decimalCount = Math.max(...valueTicks.map((tick) => (String(tick).split(".")[1] ?? "").length));
 
   const axes = [
-    ...lossTicks.flatMap((tick) => [
+    ...valueTicks.flatMap((tick) => [
       createShape("line", { class: "grid-line", x1: margin.left, x2: width - margin.right, y1: getY(tick), y2: getY(tick) }),
       createShape("text", { x: margin.left - 8, y: getY(tick) + 4, "text-anchor": "end" }, tick.toFixed(decimalCount)),
     ]),
     ...positionTicks.map((tick) => createShape("text", { x: getX(tick), y: height - 5, "text-anchor": "middle" }, tick)),
   ];
-  const line = points.map((point) => `${getX(point.position)},${getY(point.loss)}`).join(" ");
+  const line = points.map((point) => `${getX(point.position)},${getY(point.value)}`).join(" ");
   const area = `${getX(points[0].position)},${bottom} ${line} ${getX(points.at(-1).position)},${bottom}`;
-  const markers = points.flatMap(({ position, loss, title, kind = "", label }) => {
+  const markers = points.flatMap(({ position, value, title, kind = "", label }) => {
     if (!label && points.length > maximumMarkerCount) return [];
-    const [x, y] = [getX(position), getY(loss)];
+    const [x, y] = [getX(position), getY(value)];
     const marker = createShape("circle", { class: `point ${kind}`, cx: x, cy: y, r: label ? 5 : 2.5 }, createShape("title", {}, title));
     if (!label) return [marker];
     const anchor = { x, y: y < 40 ? y + 22 : y - 14, "text-anchor": x > width - 100 ? "end" : x < 120 ? "start" : "middle" };
@@ -59,7 +59,7 @@ function drawChart(id, description, points, lastPosition) {
 function renderMemberLoss(run) {
   document.getElementById("loss-label").textContent = getLossLabel(run);
   const points = (run?.losses ?? []).map(({ version, loss, representative, report_count: reportCount }) => ({
-    position: version, loss, title: `Version ${version}: ${loss.toFixed(4)}, from ${reportCount} members`,
+    position: version, value: loss, title: `Version ${version}: ${loss.toFixed(4)}, from ${reportCount} members`,
     ...(version === run.best_version ? { kind: "best", label: `best: version ${version}` } : { kind: representative ? "" : "provisional" }),
   }));
   if (points.length === 0) updateContent("loss", createPlaceholder("No member has reported a loss yet."));
@@ -72,7 +72,7 @@ function renderOperatorLoss(evaluation) {
   const last = evaluation.points.at(-1);
   const [unit, unitSeconds] = [["hours", 3600], ["minutes", 60]].find(([, seconds]) => last.trained_seconds >= 3 * seconds) ?? ["seconds", 1];
   const points = evaluation.points.map(({ version, loss, trained_seconds: seconds }) => ({
-    position: seconds / unitSeconds, loss, title: `Version ${version}: ${loss.toFixed(4)} after ${formatSeconds(seconds)}`,
+    position: seconds / unitSeconds, value: loss, title: `Version ${version}: ${loss.toFixed(4)} after ${formatSeconds(seconds)}`,
   }));
   updateContent("evaluation-detail", `by ${unit} of training; ${last.loss.toFixed(4)} at version ${last.version}, base model ${evaluation.base_loss.toFixed(4)}`);
   updateContent("evaluation-advice", createBadge(trendTones[evaluation.trend] ?? "neutral", evaluation.trend), " ", evaluation.advice);

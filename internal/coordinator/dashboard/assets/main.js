@@ -6,6 +6,7 @@ import { renderLoss } from "./loss.js";
 import { renderMemberDetail } from "./member-detail.js";
 import { renderMembers } from "./members.js";
 import { renderRound, renderSummary } from "./run.js";
+import { renderTasks } from "./tasks.js";
 
 const pollMilliseconds = 1500;
 // A request that is pending for overdueMilliseconds makes the shown state unknown. The server answers within 6 s.
@@ -21,6 +22,11 @@ function renderOutdatedState(className, label) {
   document.title = `${label} · sparsemerge`;
   updateContent("run-state", createBadge("critical", "state unknown"));
   updateContent("connection", lastUpdate ? `${label}; data from ${lastUpdate}` : label);
+}
+
+function renderCharts() {
+  renderLoss(run, evaluation);
+  renderTasks(run?.member_tasks ?? [], evaluation?.points ?? []);
 }
 
 function renderReport(report) {
@@ -39,7 +45,7 @@ function renderReport(report) {
   renderRefusals(report.run_refusals, report.members);
   renderMembers(report.members);
   renderMemberDetail(run, report.members);
-  renderLoss(run, evaluation);
+  renderCharts();
   document.title = `${report.warnings.length ? "⚠ " : ""}${run ? `Version ${run.version}, ${run.state}` : "No run"} · sparsemerge`;
   lastUpdate = new Date().toLocaleTimeString();
   updateContent("connection", `Updated ${lastUpdate}`);
@@ -75,5 +81,5 @@ async function pollReport() {
   else renderFailure("Disconnected", failure);
 }
 
-window.addEventListener("resize", () => run && renderLoss(run, evaluation));
+window.addEventListener("resize", () => run && renderCharts());
 pollReport();

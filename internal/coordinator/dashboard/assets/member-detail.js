@@ -24,6 +24,7 @@ function createFacts(member) {
     "Contracts": formatCount(member.contract_count),
     "Weight in this round": member.weight ? formatCount(member.weight) : "–",
     "Saved": `${member.saved_count} of ${member.eligible_count} rounds`,
+    "Held-out loss gain": member.loss_gain?.toFixed(3) ?? "–",
     "Last saved round": member.last_saved_round || "–",
     "Longest gap": member.longest_missed_streak,
     "Stale updates": formatCount(member.stale_count ?? 0),

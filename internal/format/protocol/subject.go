@@ -1,0 +1,32 @@
+package protocol
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+)
+
+// DefaultObjective is what trainers train in a run that declares none.
+const DefaultObjective = "text"
+
+// Subject is what a run's specification makes a member train.
+type Subject struct {
+	BaseModel string `json:"base_model" toml:"base_model"`
+	Objective string `json:"objective"  toml:"objective"`
+}
+
+// ParseSubject reads the keys of an encoded specification as the trainer does. A struct would also match them in another letter case.
+func ParseSubject(encodedSpecification []byte) (Subject, error) {
+	var specification map[string]json.RawMessage
+	if err := json.Unmarshal(encodedSpecification, &specification); err != nil {
+		return Subject{}, fmt.Errorf("decode the specification: %w", err)
+	}
+	getText := func(table, key string) string {
+		var fields map[string]any
+		if json.Unmarshal(specification[table], &fields) != nil || fields[key] == nil { // Both tables are optional.
+			return ""
+		}
+		return fmt.Sprint(fields[key])
+	}
+	return Subject{BaseModel: getText("adapter_config", "base_model_name_or_path"), Objective: cmp.Or(getText("trainer", "objective"), DefaultObjective)}, nil
+}

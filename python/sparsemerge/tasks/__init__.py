@@ -1,0 +1,1 @@
+"""Scores an adapter on classification, extraction and generation."""
