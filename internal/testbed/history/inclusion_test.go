@@ -61,7 +61,9 @@ func TestCheckerAcceptsOnlyTheDocumentedWeights(t *testing.T) {
 	}{
 		"a tenth":                         {[]string{limit}, 100, true},
 		"a hundredth":                     {[]string{limit, ""}, 10, true},
-		"full, for the minimum":           {[]string{limit, ""}, 1000, true},
+		"roster precedes the limit":       {[]string{limit}, 1000, true},
+		"full in a later round":           {[]string{limit, ""}, 1000, false},
+		"roster follows the restoration":  {[]string{limit, restore}, 1000, true},
 		"roster precedes the restoration": {[]string{limit, restore}, 100, true},
 		"limited again":                   {[]string{limit, restore, "", limit}, 100, true},
 		"never limited":                   {[]string{""}, 100, false},

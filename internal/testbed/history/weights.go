@@ -3,6 +3,7 @@ package history
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"sparsemerge/internal/format/protocol"
 )
@@ -27,7 +28,9 @@ func (c *Checker) RecordAuditRecord(record protocol.AuditRecord) {
 	case member == nil:
 	case record.Event == protocol.EventWeightLimited:
 		member.limitedRounds = append(member.limitedRounds, roundRange{c.auditedVersion + 1, math.MaxUint32})
-	case record.Event == protocol.EventWeightRestored && len(member.limitedRounds) > 0:
+	case !member.isWeightLimited(math.MaxUint32):
+	case record.Event == protocol.EventWeightRestored,
+		record.Event == protocol.EventMemberChanged && strings.HasPrefix(record.Detail, string(protocol.ActionReinstate)):
 		member.limitedRounds[len(member.limitedRounds)-1].last = c.auditedVersion + 1
 	}
 }
@@ -87,8 +90,8 @@ func (c *Checker) listReferenceWeights(round uint32) []uint32 {
 // weightRange is an inclusive range of weights.
 type weightRange struct{ lowest, highest uint32 }
 
-// listExpectedWeights includes the full weight also for a limited member, because the audit log does not show in which of
-// two rounds a limit starts or ends.
+// listExpectedWeights includes the full weight in the first and the last round of a limit, which may have opened before
+// the limit started or after it ended.
 func (c *Checker) listExpectedWeights(member *memberRecord, round, reference uint32) []weightRange {
 	full := member.Weight
 	if c.hasEqualWeights() {
@@ -100,5 +103,9 @@ func (c *Checker) listExpectedWeights(member *memberRecord, round, reference uin
 		return []weightRange{{full, full}}
 	}
 	divideReference := func(divisor uint32) uint32 { return min(full, max(1, (reference+divisor/2)/divisor)) }
-	return []weightRange{{full, full}, {divideReference(weightLimitDivisor * weightLimitDivisor), divideReference(weightLimitDivisor)}}
+	expected := []weightRange{{divideReference(weightLimitDivisor * weightLimitDivisor), divideReference(weightLimitDivisor)}}
+	if slices.ContainsFunc(member.limitedRounds, func(limited roundRange) bool { return round == limited.first || round == limited.last }) {
+		expected = append(expected, weightRange{full, full})
+	}
+	return expected
 }
