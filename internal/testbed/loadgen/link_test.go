@@ -35,6 +35,6 @@ func TestConnectionsOfOneMemberShareItsLink(t *testing.T) {
 			group.Go(func() error { _, err := io.ReadFull(receiver, make([]byte, size)); return err })
 		}
 		require.NoError(t, group.Wait())
-		require.GreaterOrEqual(t, time.Since(startTime), 320*time.Millisecond-linkBurst, name)
+		require.GreaterOrEqual(t, time.Since(startTime), 300*time.Millisecond, "%s, after a burst of 20 ms", name)
 	}
 }
