@@ -98,6 +98,7 @@ linters:
             - sparsemerge/internal/client
             - sparsemerge/internal/format
             - sparsemerge/internal/platform
+            - sparsemerge/internal/store
           deny:
             - pkg: sparsemerge/internal
         coordinator:
@@ -111,6 +112,16 @@ linters:
             - sparsemerge/internal/learning
             - sparsemerge/internal/platform
             - sparsemerge/internal/replica
+            - sparsemerge/internal/store
+          deny:
+            - pkg: sparsemerge/internal
+        store:
+          list-mode: lax
+          files: ["**/internal/store/**", "!$test"]
+          allow:
+            - sparsemerge/internal/format
+            - sparsemerge/internal/platform
+            - sparsemerge/internal/replica/blob
           deny:
             - pkg: sparsemerge/internal
         member:

@@ -1,5 +1,5 @@
 // Package aggregator is the merge service: it sums the ranges of partitions that the leader sends to it, and caches
-// downloads for members. It holds only state that can be recomputed.
+// downloads for members. An aggregator whose certificate names a replica is also one of its stores.
 package aggregator
 
 import (
@@ -18,9 +18,11 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/httpserver"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/monitoring"
+	"sparsemerge/internal/store"
 )
 
 const leasePollInterval = 10 * time.Millisecond
@@ -35,14 +37,31 @@ func RunService(ctx context.Context, node config.Node, credentials *identity.Cre
 		Client: newClient(identity.RoleCoordinator), PeerClient: newClient(identity.RoleAggregator), LinkMbit: node.LinkMbit,
 	})
 	group, ctx := errgroup.WithContext(ctx)
+	var payloads *store.Store
+	if credentials.GetReplica() != 0 {
+		if err := durable.MakeDirectory(node.DataDirectory); err != nil {
+			return err
+		}
+		lock, err := durable.LockDirectory(node.DataDirectory)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		peers := credentials.EnforceRevocations(client.NewHTTPClient(credentials.GetClientTLS(), client.TransportOptions{Proxy: node.Proxy}))
+		if payloads, err = store.OpenStore(store.Config{DataDirectory: node.DataDirectory, Credentials: credentials, Client: peers, Logger: logger}); err != nil {
+			return err
+		}
+		group.Go(func() error { payloads.RunTasks(ctx); return nil })
+	}
 	group.Go(func() error { return server.RunHeartbeats(ctx) })
 	group.Go(func() error {
-		return httpserver.ServeNode(ctx, node.Listen, credentials, newHandler(credentials, server), logger)
+		return httpserver.ServeNode(ctx, node.Listen, credentials, newHandler(credentials, server, payloads), logger)
 	})
 	return group.Wait()
 }
 
-func newHandler(credentials *identity.Credentials, server *Server) http.Handler {
+// newHandler takes nil for payloads if the aggregator is no store.
+func newHandler(credentials *identity.Credentials, server *Server, payloads *store.Store) http.Handler {
 	restrict := func(handler http.Handler, roles ...identity.Role) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if role := credentials.IdentifyPeer(request.TLS).Role; !slices.Contains(roles, role) {
@@ -69,7 +88,14 @@ func newHandler(credentials *identity.Credentials, server *Server) http.Handler 
 	mux.Handle(string(protocol.RouteCacheBlob), restrict(promhttp.InstrumentHandlerResponseSize(sizes, cache), identity.RoleMember))
 
 	monitors := []identity.Role{identity.RoleOperator, identity.RoleMonitor}
-	acknowledge := restrict(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "{}") }), monitors...)
+	writeEmptyObject := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "{}") })
+	if payloads != nil {
+		uploads := &uploadHandler{store.NewIntake(payloads), client.NewClient(client.Config{HTTP: server.config.Client}), server.coordinators}
+		mux.Handle(store.PathPrefix, requireLease(hasLease, payloads.NewHandler()))
+		mux.Handle(string(protocol.RouteSubmitUpdate), restrict(requireLease(hasLease, handleRefusals(uploads.serveUpdate)), identity.RoleMember))
+		mux.Handle(string(protocol.RouteProbeStore), requireLease(hasLease, writeEmptyObject))
+	}
+	acknowledge := restrict(writeEmptyObject, monitors...)
 	mux.Handle(string(protocol.RouteHealth), acknowledge)
 	mux.Handle(string(protocol.RouteReadiness), requireLease(hasLease, acknowledge))
 	mux.Handle(monitoring.Route, restrict(monitoring.NewHandler(credentials, durations, sizes), monitors...))

@@ -68,6 +68,7 @@ type Client struct {
 	// viewAddresses is the set of replicas that have answered with a view since the last failure.
 	viewAddresses sync.Map
 	cache         cacheSelection
+	stores        storeSelection
 	speeds        *speedMonitor
 	searches      singleflight.Group
 	// requiredLink is the value of protocol.ParameterRequiredLink.

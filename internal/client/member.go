@@ -126,6 +126,7 @@ func (c *Client) pollReplica(ctx context.Context, address string, stallTimeout t
 	}
 	if err == nil {
 		c.selectCache(ctx, view.View)
+		c.selectStores(ctx, view.Stores)
 	}
 	if err == nil && view.Member.ID != 0 {
 		c.speeds.setSlowestLink(view.SlowestLinkMbit)
@@ -179,12 +180,7 @@ func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, upda
 		}
 		return nil
 	}
-	err = c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
-		if _, hasView := c.viewAddresses.Load(address); !hasView && c.config.AddRevocations != nil {
-			if _, err := c.pollReplica(ctx, address, stallTimeout, "", protocol.ReadinessReady); err != nil {
-				return err
-			}
-		}
+	upload := func(address string, stallTimeout time.Duration, message request) error {
 		startTime := time.Now()
 		err := c.callReplica(ctx, address, stallTimeout, message, decodeReceipt)
 		if path := (transferPath{address: address, isUpload: true}); err == nil {
@@ -193,6 +189,17 @@ func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, upda
 			c.recordTransfer(path, transfer{message.contentSize, time.Since(startTime)})
 		}
 		return err
+	}
+	if isAnswered, err := c.uploadToStores(ctx, message, upload); isAnswered {
+		return result, err
+	}
+	err = c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
+		if _, hasView := c.viewAddresses.Load(address); !hasView && c.config.AddRevocations != nil {
+			if _, err := c.pollReplica(ctx, address, stallTimeout, "", protocol.ReadinessReady); err != nil {
+				return err
+			}
+		}
+		return upload(address, stallTimeout, message)
 	})
 	return result, err
 }

@@ -5,107 +5,93 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"io"
-	"net/http"
 	"slices"
-	"strconv"
-	"time"
 
 	"sparsemerge/internal/coordinator/round"
-	"sparsemerge/internal/format/codec"
-	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/recipe"
-	"sparsemerge/internal/platform/httpserver"
+	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/replica"
 )
 
-// admission is one upload on its way to a receipt or a refusal.
+// uploadAccess needs no barrier, because a receipt is final whichever replica's committed state it comes from.
+var uploadAccess = access{roles: []identity.Role{identity.RoleMember}, skipsBarrier: true}
+
+// admission answers a store about one step of an upload.
 type admission struct {
-	*coordinator
-	call    *apiCall
-	slot    *uploadSlot
-	run     protocol.RunID
-	header  protocol.UpdateHeader
-	content []byte
-	// checksumKey is set if the update is for the unpublished round.
-	checksumKey [32]byte
+	service *coordinator
+	// call is that of the authenticated member.
+	call   *apiCall
+	upload placement.Upload
+	run    protocol.RunID
+	header protocol.UpdateHeader
 	// isDeferred is true if the update is valid, and its refusal only asks for a retry.
 	isDeferred bool
 }
 
-func (c *coordinator) handleUpdate(call *apiCall) (_ any, err error) {
-	ctx := call.request.Context()
-	upload := &admission{coordinator: c, call: call}
-	if upload.run, err = call.parseRun(); err != nil {
-		return nil, err
-	}
-	if upload.slot, err = c.uploads.acquireSlot(ctx, call.member, func() { _ = http.NewResponseController(call.response).SetReadDeadline(time.Now()) }); err != nil {
-		return nil, err
-	}
-	defer upload.slot.releaseSlot()
+// handleUpdate receives an upload with the coordinator's own store.
+func (c *coordinator) handleUpdate(call *apiCall) (any, error) {
+	return c.intake.ReceiveUpdate(call.response, call.request, func(ctx context.Context, upload placement.Upload) (placement.Admission, error) {
+		return c.admitUpload(ctx, call, upload)
+	})
+}
 
-	receipt, err := upload.admitUpdate(ctx)
-	if upload.isDeferred {
+// handleAdmission serves another store. It authorizes the member as if that had connected to this coordinator.
+func (c *coordinator) handleAdmission(call *apiCall) (any, error) {
+	if call.peer.Replica == 0 {
+		return nil, protocol.NewRefusal(protocol.CodeForbidden, "%s belongs to no replica", call.peer.Name)
+	}
+	var upload placement.Upload
+	if err := call.readJSON(&upload); err != nil {
 		return nil, err
 	}
-	if err != nil {
-		return nil, c.logRefusal(ctx, round.LogRefusal{Run: upload.run, Round: upload.header.Round, Member: call.member}, err)
+	memberCall := &apiCall{request: call.request, peer: identity.Peer{Role: identity.RoleMember, MemberKey: upload.MemberKey}}
+	answer, err := c.authorizeAndServe(memberCall, uploadAccess, func(call *apiCall) (any, error) {
+		return c.admitUpload(call.request.Context(), call, upload)
+	})
+	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal && refusal != errInvalidCertificate {
+		c.countAccessRefusal(refusal.Code)
+		return placement.Admission{Refusal: refusal}, nil
 	}
-	if receipt.Outcome == protocol.OutcomeStale {
+	return answer, err
+}
+
+// admitUpload returns a refusal as the error, once that is logged.
+func (c *coordinator) admitUpload(ctx context.Context, call *apiCall, upload placement.Upload) (answer placement.Admission, err error) {
+	a := &admission{service: c, call: call, upload: upload}
+	if a.run, err = call.parseRun(); err != nil {
+		return answer, err
+	}
+	var outcome protocol.Outcome
+	if err = a.parseHeader(); err == nil && upload.Digest.IsZero() {
+		answer.Terms, err = a.findTerms(ctx)
+	} else if err == nil {
+		outcome, err = a.decideUpdate(ctx)
+	}
+	if err != nil && !a.isDeferred {
+		err = c.logRefusal(ctx, round.LogRefusal{Run: a.run, Round: a.header.Round, Member: call.member}, err)
+	}
+	if err != nil || outcome == "" {
+		return answer, err
+	}
+	if outcome == protocol.OutcomeStale {
 		c.counts.addStaleUpdate(call.member)
 	}
-	return signMessage(c, receipt)
+	receipt, err := signMessage(c, protocol.Receipt{Run: a.run, Member: call.member, Round: a.header.Round, Update: upload.Digest, Outcome: outcome})
+	return placement.Admission{Receipt: &receipt}, err
 }
 
-func (a *admission) admitUpdate(ctx context.Context) (receipt protocol.Receipt, err error) {
-	if err := a.readHeader(); err != nil {
-		return receipt, err
+// parseHeader verifies the member's signature, so that a store cannot make up an update's header.
+func (a *admission) parseHeader() (err error) {
+	if a.upload.Size < int64(protocol.UpdateOverhead) {
+		return protocol.NewRefusal(protocol.CodeMalformed, "Content-Length is %d, expected at least the %d-byte header", a.upload.Size, protocol.UpdateOverhead)
 	}
-	if err := a.call.checkProtocolLevel(); err != nil {
-		return receipt, err
-	}
-	plan, parameterCount, err := a.findPlan(ctx)
-	if code := protocol.GetCode(err); code == protocol.CodeUnknownRound || code == protocol.CodeNotFound {
-		// This replica may be behind the one that told the member about the round.
-		if err := a.waitForBarrier(ctx); err != nil {
-			return receipt, err
-		}
-		plan, parameterCount, err = a.findPlan(ctx)
-	}
-	if err != nil {
-		return receipt, err
-	}
-	if err := a.readPayload(ctx, plan); err != nil {
-		return receipt, err
-	}
-	receiveTime := time.Now()
-	save := &round.Save{
-		Run: a.run, Round: a.header.Round, Member: a.header.Member, PreviousRound: a.header.PreviousRound, Weight: a.header.Weight,
-		Update:     round.SavedUpdate{Digest: digest.ComputeSHA256(a.content), Size: len(a.content)},
-		Statistics: round.Statistics{Magnitude: a.header.Magnitude, Norm: a.header.Norm, StepSeconds: a.header.StepSeconds},
-	}
-	receipt = protocol.Receipt{Run: a.run, Member: save.Member, Round: save.Round, Update: save.Update.Digest}
-	receipt.Outcome, err = a.decideUpdate(ctx, save, plan, parameterCount)
-	if err == nil {
-		a.call.response.Header().Set(protocol.HeaderHeldSeconds, strconv.FormatFloat(time.Since(receiveTime).Seconds(), 'f', 3, 64))
-	}
-	return receipt, err
-}
-
-func (a *admission) readHeader() (err error) {
-	length := a.call.request.ContentLength
-	if length < int64(protocol.UpdateOverhead) {
-		return protocol.NewRefusal(protocol.CodeMalformed, "Content-Length is %d, expected at least the %d-byte header", length, protocol.UpdateOverhead)
-	}
-	a.content = make([]byte, protocol.UpdateOverhead)
-	if err := a.readBody(a.content); err != nil {
-		return err
-	}
-	if a.header, err = protocol.ParseUpdateHeader(a.content); err != nil {
-		return err
-	}
+	a.header, err = protocol.ParseUpdateHeader(a.upload.Header)
 	switch {
+	case a.upload.Refusal != nil && a.upload.Digest.IsZero():
+		return a.upload.Refusal
+	case err != nil:
+		return err
 	case a.header.Member != a.call.member:
 		return protocol.NewRefusal(protocol.CodeReplay, "member %d presented an update of member %d", a.call.member, a.header.Member)
 	case a.header.Run != a.run:
@@ -113,77 +99,76 @@ func (a *admission) readHeader() (err error) {
 	case a.header.Round == 0:
 		return protocol.NewRefusal(protocol.CodeMalformed, "header names round 0; rounds start at 1")
 	}
-	return nil
+	return protocol.CheckLevel(a.upload.ProtocolLevel, protocol.CodeForbidden)
 }
 
-func (a *admission) readBody(buffer []byte) error {
-	if _, err := io.ReadFull(a.call.request.Body, buffer); err != nil {
-		return protocol.NewRefusal(protocol.CodeIncomplete, "the upload was interrupted, too slow or superseded by a newer one: %v", err)
+func (a *admission) findTerms(ctx context.Context) (placement.Terms, error) {
+	terms, err := a.readTerms(ctx)
+	if code := protocol.GetCode(err); code == protocol.CodeUnknownRound || code == protocol.CodeNotFound {
+		// This replica may be behind the one that told the member about the round.
+		if err := a.service.waitForBarrier(ctx); err != nil {
+			return terms, err
+		}
+		terms, err = a.readTerms(ctx)
 	}
-	return nil
+	if err != nil {
+		return terms, err
+	}
+	return terms, protocol.CheckUpdateSize(terms.Plan, a.upload.Size-int64(protocol.UpdateOverhead))
 }
 
-// findPlan returns the plan of the update's own round, which may be published already.
-func (a *admission) findPlan(ctx context.Context) (plan recipe.Plan, parameterCount int, err error) {
+// readTerms returns those of the update's own round, which may be published already.
+func (a *admission) readTerms(ctx context.Context) (terms placement.Terms, err error) {
 	isPublished := false
-	err = a.machine.readRun(a.run, func(run *round.Run) error {
-		parameterCount, isPublished = run.ParameterCount, a.header.Round <= run.GetVersion()
+	err = a.service.machine.readRun(a.run, func(run *round.Run) error {
+		terms.ParameterCount, isPublished = run.ParameterCount, a.header.Round <= run.GetVersion()
 		switch {
 		case isPublished:
 			return nil
 		case run.Round == nil || run.Round.Descriptor.Round != a.header.Round:
 			return run.RefuseUnopenedRound(a.header.Round)
 		}
-		plan, a.checksumKey = run.Round.Descriptor.Plan, a.getChecksumKey(run.Round)
+		_, isSaved := run.Round.Saved[a.call.member]
+		terms.Plan, terms.ChecksumKey, terms.IsOpen = run.Round.Descriptor.Plan, a.service.getChecksumKey(run.Round), !run.Round.Closed && !isSaved
 		return nil
 	})
 	if err != nil || !isPublished {
-		return plan, parameterCount, err
+		return terms, err
 	}
-	manifest, _, err := a.GetManifest(ctx, a.run, a.header.Round)
-	return manifest.Plan, parameterCount, err
+	manifest, _, err := a.service.GetManifest(ctx, a.run, a.header.Round)
+	terms.Plan = manifest.Plan
+	return terms, err
 }
 
-func (a *admission) readPayload(ctx context.Context, plan recipe.Plan) (err error) {
-	payloadSize := a.call.request.ContentLength - int64(protocol.UpdateOverhead)
-	if err := protocol.CheckUpdateSize(plan, payloadSize); err != nil {
-		return err
+// decideUpdate returns no outcome if the update needs the confirmations of its stores.
+func (a *admission) decideUpdate(ctx context.Context) (protocol.Outcome, error) {
+	save := &round.Save{
+		Run: a.run, Round: a.header.Round, Member: a.header.Member, PreviousRound: a.header.PreviousRound, Weight: a.header.Weight,
+		Update:     round.SavedUpdate{Digest: a.upload.Digest, Size: int(a.upload.Size), Checksum: a.upload.Checksum},
+		Statistics: round.Statistics{Magnitude: a.header.Magnitude, Norm: a.header.Norm, StepSeconds: a.header.StepSeconds},
+		EntryCount: a.upload.EntryCount,
 	}
-	if a.content, err = a.slot.receiveContent(ctx, a.Node.DataDirectory, a.content, payloadSize, a.readBody); err != nil {
-		return err
-	}
-	return a.header.CheckPayload(a.content[protocol.UpdateOverhead:])
-}
-
-func (a *admission) decideUpdate(ctx context.Context, save *round.Save, plan recipe.Plan, parameterCount int) (protocol.Outcome, error) {
 	outcome, err := a.checkAgainstState(ctx, save)
 	if protocol.GetCode(err) != "" {
 		// This replica may be behind one that has given the update a receipt. A sender that disconnects must not escape the audit log.
-		if err := a.waitForBarrier(context.WithoutCancel(ctx)); err != nil {
+		if err := a.service.waitForBarrier(context.WithoutCancel(ctx)); err != nil {
 			return "", err
 		}
 		outcome, err = a.checkAgainstState(ctx, save)
 	}
-	if err != nil || outcome == protocol.OutcomeSaved {
+	switch {
+	case err != nil || outcome == protocol.OutcomeSaved:
 		return outcome, err
-	}
-	partitioning, err := a.getPartitioning(parameterCount)
-	if err != nil {
-		return "", err
-	}
-	summary, err := a.checkBounds(partitioning.WithChecksumKey(a.checksumKey), plan)
-	if err != nil {
-		return "", err
-	}
-	if outcome == protocol.OutcomeStale {
+	case a.upload.Refusal != nil:
+		return "", a.upload.Refusal
+	case outcome != "" || len(a.upload.Stores) == 0:
 		return outcome, nil
 	}
-	save.Update.Checksum, save.EntryCount = summary.Checksum, summary.EntryCount
-	if outcome, err = a.submitUntilDecided(ctx, save); err != nil || outcome != "" {
+	if outcome, err = a.submitUntilDecided(ctx, *save); err != nil || outcome != "" {
 		return outcome, err
 	}
 	// The round was published in the meantime; the barrier brings its manifest to this replica.
-	if err := a.waitForBarrier(ctx); err != nil {
+	if err := a.service.waitForBarrier(ctx); err != nil {
 		return "", err
 	}
 	outcome, _, err = a.lookUpOutcome(ctx, save)
@@ -204,54 +189,37 @@ func (a *admission) checkAgainstState(ctx context.Context, save *round.Save) (pr
 }
 
 func (a *admission) isSignedWithRotatedKey() (isRotated bool) {
-	a.machine.readState(func(state *round.State) {
+	a.service.machine.readState(func(state *round.State) {
 		isRotated = slices.ContainsFunc(state.GetMember(a.call.member).RotatedKeys, func(key ed25519.PublicKey) bool { return bytes.Equal(key, a.header.PublicKey[:]) })
 	})
 	return isRotated
 }
 
-// checkBounds ignores the request's context, so that a sender that disconnects does not escape the audit log.
-func (a *admission) checkBounds(partitioning *codec.Partitioning, plan recipe.Plan) (codec.Summary, error) {
-	a.uploads.validations <- struct{}{}
-	defer func() { <-a.uploads.validations }()
-	return protocol.CheckBounds(partitioning, plan, a.header.Weight, a.content[protocol.UpdateOverhead:])
-}
-
-// submitUntilDecided waits for the outcome of a pending update. A client without heartbeats cannot tell that wait from a
-// hung replica, and gets the refusal at once.
-func (a *admission) submitUntilDecided(ctx context.Context, save *round.Save) (protocol.Outcome, error) {
-	progress := a.machine.watchProgress()
-	result, err := a.executeAcrossElection(ctx, &round.Command{Save: save}, replica.Blob{Digest: save.Update.Digest, Content: a.content})
-	a.content = nil
-	a.slot.releaseMemory()
-	for a.isDeferred = result.IsDeferred; a.isDeferred && httpserver.RequestsHeartbeat(a.call.request) && a.isConnected.Load(); a.isDeferred = result.IsDeferred {
+// submitUntilDecided waits for the decision of a pending update, so that the member uploads it once.
+// A client without heartbeats cannot tell that wait from a hung replica, and gets the refusal at once.
+func (a *admission) submitUntilDecided(ctx context.Context, save round.Save) (protocol.Outcome, error) {
+	save.Update.Stores = a.upload.Stores
+	for {
+		progress := a.service.machine.watchProgress()
+		result, err := a.executeAcrossElection(ctx, &round.Command{Save: &save, Confirmations: a.upload.Confirmations})
+		if a.isDeferred = result.IsDeferred; !a.isDeferred || !a.upload.HasHeartbeats || !a.service.isConnected.Load() {
+			return result.Outcome, err
+		}
 		select {
 		case <-progress:
 		case <-ctx.Done():
 			return "", ctx.Err()
 		}
-		progress = a.machine.watchProgress()
-		var changesState bool
-		a.machine.readState(func(state *round.State) { result, changesState = state.PreviewCommand(&round.Command{Save: save}) })
-		if changesState { // A change of the member's key has dropped the update.
-			break
-		}
-		if err = nil; result.Refusal != nil {
-			err = result.Refusal
-		}
 	}
-	if err != nil {
-		return "", err
-	}
-	return result.Outcome, nil
 }
 
-// executeAcrossElection repeats a command that was lost with the leader, once this replica follows another one.
-// A refusal would make the member upload its update again, and possibly to the lost replica.
-func (a *admission) executeAcrossElection(ctx context.Context, command *round.Command, blobs ...replica.Blob) (round.Result, error) {
-	result, err := a.executeCommand(ctx, command, blobs...)
-	if errors.Is(err, replica.ErrUnavailable) && a.waitForBarrier(ctx) == nil {
-		return a.executeCommand(ctx, command, blobs...)
+// executeAcrossElection repeats a command that was lost with the leader, or previewed before this replica had applied the
+// registration of a store. A refusal would make the member upload its update again.
+func (a *admission) executeAcrossElection(ctx context.Context, command *round.Command) (round.Result, error) {
+	result, err := a.service.executeCommand(ctx, command)
+	isTransient := errors.Is(err, replica.ErrUnavailable) || protocol.GetCode(err) == protocol.CodeUnavailable && !result.IsDeferred
+	if isTransient && a.service.waitForBarrier(ctx) == nil {
+		return a.service.executeCommand(ctx, command)
 	}
 	return result, err
 }
@@ -260,7 +228,7 @@ func (a *admission) executeAcrossElection(ctx context.Context, command *round.Co
 func (a *admission) lookUpOutcome(ctx context.Context, save *round.Save) (outcome protocol.Outcome, isPending bool, err error) {
 	var result round.Result
 	var changesState bool
-	a.machine.readState(func(state *round.State) {
+	a.service.machine.readState(func(state *round.State) {
 		result, changesState = state.PreviewCommand(&round.Command{Save: save})
 		isPending = state.IsPending(save)
 	})
@@ -272,7 +240,7 @@ func (a *admission) lookUpOutcome(ctx context.Context, save *round.Save) (outcom
 	case result.Outcome != "":
 		return result.Outcome, isPending, nil
 	}
-	manifest, _, err := a.GetManifest(ctx, a.run, save.Round)
+	manifest, _, err := a.service.GetManifest(ctx, a.run, save.Round)
 	if err != nil {
 		return "", false, err
 	}

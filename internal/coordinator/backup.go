@@ -18,6 +18,11 @@ func (c *coordinator) handleBackup(*apiCall) (_ any, err error) {
 	c.machine.readState(func(state *round.State) {
 		backup.Blobs = state.ListBlobs()
 		c.leaseBlobs(backup.Blobs)
+		if run := state.GetLastRun(); run != nil {
+			payloads, release := c.payloads.addLease(run)
+			c.backupLeases.addLease(payloads, backupIdleTimeout, release)
+			backup.Blobs = append(payloads, backup.Blobs...)
+		}
 		backup.State, err = state.EncodeSnapshot()
 	})
 	return backup, err
@@ -32,6 +37,7 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 	if err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "backup: %v", err)
 	}
+	state.RemoveStores()
 	isLost := func(name digest.Digest) bool { return slices.Contains(backup.LostBlobs, name) }
 	blobs, release, err := c.pinStagedBlobs(slices.DeleteFunc(state.ListBlobs(), isLost)...)
 	if err != nil {

@@ -20,12 +20,12 @@ import (
 	"sparsemerge/internal/coordinator/manifests"
 	"sparsemerge/internal/coordinator/mergepool"
 	"sparsemerge/internal/format/codec"
-	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/httpserver"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/replica"
+	"sparsemerge/internal/store"
 )
 
 const (
@@ -47,6 +47,10 @@ type coordinator struct {
 	node       *replica.Node
 	pool       *mergepool.Pool
 	caches     *cacheOrigin
+	store      *store.Store
+	intake     *store.Intake
+	stores     *storeSupervisor
+	payloads   *payloadReader
 	peerClient *http.Client
 
 	requestDurations *prometheus.HistogramVec
@@ -57,7 +61,6 @@ type coordinator struct {
 	wasLeader    atomic.Bool
 	members      memberTracker
 	contacts     contactTracker
-	uploads      *uploadSlots
 	counts       refusalCounts
 	weights      weightsCache
 	backupLeases blobLeases
@@ -85,6 +88,7 @@ func RunService(ctx context.Context, settings Config) error {
 	group.Go(func() error {
 		return httpserver.ServeNode(serving, c.Node.Listen, c.Credentials, c.newHandler(), c.Logger)
 	})
+	group.Go(func() error { c.store.RunTasks(serving); return nil })
 	c.startTasks(serving, group)
 
 	select {
@@ -105,13 +109,13 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 		return nil, fmt.Errorf("%s has the certificate of %s, expected that of %s; copy it from the cluster directory", identity.IdentityFile, name, expected)
 	}
 	c = &coordinator{
-		Config: settings, machine: newMachine(settings.Credentials.CommitRevocations), requestDurations: newRequestDurations(), uploads: newUploadSlots(),
+		Config: settings, machine: newMachine(settings.Credentials.CommitRevocations), requestDurations: newRequestDurations(),
 		peerClient: settings.newHTTPClient(identity.RoleCoordinator),
 	}
 	c.node, err = replica.OpenNode(replica.Config{
 		ID: c.Node.ID, Peers: c.Node.Coordinators, Join: c.Node.Join, ClusterID: c.Credentials.AuthorityDigest.String(),
 		DataDirectory: c.Node.DataDirectory, RuntimeDirectory: c.Node.RuntimeDirectory,
-		Client: c.peerClient, StateMachine: c.machine, Logger: c.Logger,
+		Client: c.peerClient, StateMachine: c.machine, CanRetire: c.machine.canRetire, Logger: c.Logger,
 		IsReplica: c.isReplica, CountConfirmations: c.Credentials.CountConfirmations, HealthPath: protocol.RouteHealth.FormatPath(),
 	})
 	if err != nil {
@@ -121,10 +125,13 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 		return nil, err
 	}
 	c.weights.source = c
+	if err := c.openStore(); err != nil {
+		return nil, err
+	}
 	c.loadSigningKeys()
 	c.pool = mergepool.NewPool(mergepool.PoolConfig{
 		Client: c.newHTTPClient(identity.RoleAggregator), SelfAddress: c.Node.Address, Logger: c.Logger,
-		ReadPayload: c.readPayload, ProbeAggregator: c.probeAggregator,
+		ReadPayload: c.payloads.readPayload, ProbeAggregator: c.probeAggregator,
 	})
 	c.caches, err = newCacheOrigin(c.machine, c.node, c.pool)
 	return c, err
@@ -135,16 +142,19 @@ func (c Config) newHTTPClient(role identity.Role) *http.Client {
 	return c.Credentials.EnforceRevocations(client.NewHTTPClient(c.Credentials.GetClientTLSForRole(role), client.TransportOptions{Proxy: c.Node.Proxy}))
 }
 
-// readPayload returns the codec payload of a saved update.
-func (c *coordinator) readPayload(ctx context.Context, update digest.Digest) ([]byte, error) {
-	content, err := c.node.ReadBlob(ctx, update)
-	if err != nil {
-		return nil, err
+// openStore opens the coordinator's own store.
+func (c *coordinator) openStore() (err error) {
+	c.payloads = &payloadReader{machine: c.machine, node: c.node, leases: map[*payloadLease]bool{}}
+	c.store, err = store.OpenStore(store.Config{
+		DataDirectory: c.Node.DataDirectory, Credentials: c.Credentials, Logger: c.Logger, OpenBlob: c.node.GetStore().OpenFile, ListLeases: c.payloads.listLeases,
+		Client: c.Credentials.EnforceRevocations(client.NewHTTPClient(c.Credentials.GetClientTLS(), client.TransportOptions{Proxy: c.Node.Proxy})),
+	})
+	c.payloads.local, c.intake = c.store, store.NewIntake(c.store)
+	c.stores = &storeSupervisor{
+		settings: c.Config, machine: c.machine, node: c.node, local: c.store, executeCommand: c.executeCommand,
+		listAggregators: func() []protocol.AggregatorStatus { return c.pool.ListAggregators() },
 	}
-	if len(content) < protocol.UpdateOverhead {
-		return nil, fmt.Errorf("blob %s has %d bytes and is not an update", update, len(content))
-	}
-	return content[protocol.UpdateOverhead:], nil
+	return err
 }
 
 // getPartitioning returns the partitioning for parameterCount, which changes only between runs.

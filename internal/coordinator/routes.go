@@ -7,10 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/monitoring"
+	"sparsemerge/internal/store"
 )
 
 // handler serves an authorized request. It returns the value to send as JSON, or nil if it has written the response.
@@ -48,8 +50,7 @@ func (c *coordinator) newHandler() http.Handler {
 	}
 
 	handle(protocol.RouteEnrol, access{roles: member.roles, allowsUnenrolled: true}, c.handleEnrol)
-	// Receipts are final whichever replica's committed state they come from, so an upload needs no barrier.
-	handle(protocol.RouteSubmitUpdate, access{roles: member.roles, skipsBarrier: true}, c.handleUpdate)
+	handle(protocol.RouteSubmitUpdate, uploadAccess, c.handleUpdate)
 	handle(protocol.RouteRotateKey, member, c.caches.waitForCaches(c.handleRotateKey))
 	handle(protocol.RouteEvaluation, member, c.handleEvaluation)
 	handle(protocol.RouteCandidate, member, c.handleCandidate)
@@ -73,6 +74,8 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteDeltaPrefix, reader, c.handleDeltaPrefix)
 
 	handle(shard.RouteHeartbeat, access{roles: cache.roles, skipsBarrier: true}, c.handleHeartbeat)
+	handle(placement.RouteAdmitUpload, access{roles: cache.roles, skipsBarrier: true}, c.handleAdmission)
+	handle(store.PathPrefix, access{roles: slices.Concat(cache.roles, peer.roles), skipsBarrier: true}, c.requireLease(serveHandler(c.store.NewHandler())))
 	handle(shard.RouteGrant, cache, c.handleGrant)
 	handle(shard.RouteChunk, access{roles: cache.roles, skipsBarrier: true}, c.handleChunk)
 
@@ -93,6 +96,7 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteAddKeyEpoch, operator, c.handleAddKeyEpoch)
 	handle(protocol.RouteStoreSigningKey, access{roles: []identity.Role{identity.RoleOperator, identity.RoleCoordinator}}, c.handleStoreSigningKey)
 	handle(protocol.RouteRequestSigningKey, access{roles: []identity.Role{identity.RoleCoordinator}}, c.handleSigningKeyRequest)
+	handle(protocol.RouteDrainStore, operator, c.handleDrainStore)
 	handle(protocol.RouteReplaceReplica, operator, c.handleReplaceReplica)
 	handle(protocol.RouteOverrideRecovery, access{roles: operator.roles, skipsBarrier: true}, c.handleOverrideRecovery)
 
@@ -183,11 +187,27 @@ func (c *coordinator) authorizeAndServe(call *apiCall, rule access, serve handle
 // writeRefusal answers with the refusal in err. Any other error is this replica's own, and another one may succeed.
 func (c *coordinator) writeRefusal(call *apiCall, err error) {
 	refusal := protocol.ConvertToRefusal(err)
-	switch refusal.Code {
-	case protocol.CodeUnauthenticated, protocol.CodeRevoked, protocol.CodeForbidden, protocol.CodeBadInvitation:
-		c.counts.addRefusal(refusal.Code)
+	if c.countAccessRefusal(refusal.Code) {
 		call.response.Header().Set("Connection", "close")
-	default:
 	}
 	call.writeJSON(refusal.Code.GetHTTPStatus(), refusal)
+}
+
+// countAccessRefusal counts a refusal of the caller's identity, and reports whether code is one.
+func (c *coordinator) countAccessRefusal(code protocol.Code) bool {
+	isAccessRefusal := slices.Contains([]protocol.Code{protocol.CodeUnauthenticated, protocol.CodeRevoked, protocol.CodeForbidden, protocol.CodeBadInvitation}, code)
+	if isAccessRefusal {
+		c.counts.addRefusal(code)
+	}
+	return isAccessRefusal
+}
+
+// requireLease refuses a node whose certificate may be revoked.
+func (c *coordinator) requireLease(serve handler) handler {
+	return func(call *apiCall) (any, error) {
+		if !c.node.HasLease() {
+			return nil, fmt.Errorf("no majority of the voters has confirmed the certificate of %s", call.peer.Name)
+		}
+		return serve(call)
+	}
 }

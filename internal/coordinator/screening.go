@@ -40,7 +40,7 @@ func (s *screener) screenMembers(ctx context.Context) error {
 		for _, saved := range run.Retained.Payloads[command.Version] {
 			updates = append(updates, screening.Update{
 				Member: saved.Member, SavedCount: run.Participants[saved.Member].SavedCount,
-				ReadPayload: func() ([]byte, error) { return s.readPayload(ctx, saved.Update) },
+				ReadPayload: func() ([]byte, error) { return s.payloads.readPayload(ctx, saved.Update) },
 			})
 		}
 	})

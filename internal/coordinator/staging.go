@@ -1,16 +1,20 @@
 package coordinator
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
+	"time"
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/replica"
 	"sparsemerge/internal/replica/consensus"
+	"sparsemerge/internal/store"
 )
 
 const maximumBlobSize = 32 << 30
@@ -53,6 +57,19 @@ func (c *coordinator) handleGetBlob(call *apiCall) (any, error) {
 		return nil, err
 	}
 	finish := c.backupLeases.startUse(name)
+	if directory, payload, isPayload := c.payloads.findPayload(name); isPayload {
+		content, err := c.store.ReadPayload(call.request.Context(), directory, payload)
+		if err == nil {
+			call.response.Header().Set("Content-Type", "application/octet-stream")
+			http.ServeContent(call.response, call.request, "", time.Time{}, bytes.NewReader(content))
+		}
+		if finish(err == nil && call.request.Context().Err() == nil); errors.Is(err, store.ErrLost) {
+			if _, _, isPayload = c.payloads.findPayload(name); isPayload { // Otherwise it has just expired, which a retry reports.
+				err = protocol.NewRefusal(protocol.CodeNotFound, "every store has lost update %s; see `sparsemerge status`", name)
+			}
+		}
+		return nil, err
+	}
 	err = c.serveBlob(call, name)
 	if finish(err == nil && call.request.Context().Err() == nil); err != nil {
 		c.machine.readState(func(state *round.State) {

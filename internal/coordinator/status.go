@@ -100,11 +100,13 @@ func (c *coordinator) getStatus(ctx context.Context) (status protocol.Status) {
 	var readiness map[uint32]protocol.Readiness
 	var group sync.WaitGroup
 	group.Go(func() { readiness = c.collectReadiness(ctx) })
+	var stores []protocol.StoreStatus
+	group.Go(func() { stores = c.stores.listStatus(ctx) })
 	reports := c.collectReports(ctx)
 	group.Wait()
 	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) {
 		status = state.GetStatus(elapsed)
-		status.IsKeyRotationDue = state.IsKeyRotationDue
+		status.IsKeyRotationDue, status.Stores = state.IsKeyRotationDue, stores
 	})
 	for index, member := range status.Members {
 		status.Members[index].Readiness = cmp.Or(readiness[member.ID], protocol.ReadinessIdle)

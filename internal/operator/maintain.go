@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -168,9 +169,13 @@ func (o *Operator) prepareRevocation(ctx context.Context, name string) (time.Tim
 	return provision.GetNextValidityStart(o.Directory)
 }
 
-// RemoveAggregator revokes the certificates of an aggregator and removes it from the cluster file.
+// RemoveAggregator waits until the other stores of its replica have an aggregator's payloads, revokes its certificates, and
+// removes it from the cluster file.
 func (o *Operator) RemoveAggregator(ctx context.Context, id uint64) (provision.Node, error) {
 	return provision.RemoveAggregator(o.Directory, id, func(name string, cutoff time.Time) error {
+		if err := waitUntilSuccess(ctx, func() error { return o.drainStore(ctx, name) }); err != nil {
+			return err
+		}
 		if err := o.addRevocations(ctx, protocol.Revocations{name: cutoff}); err != nil {
 			return err
 		}
@@ -213,4 +218,15 @@ func (o *Operator) RevokeCertificates(ctx context.Context, name string) (_ proto
 		}
 	}
 	return revocations, nil
+}
+
+// drainStore returns nil once the cluster no longer needs the store with the given name.
+func (o *Operator) drainStore(ctx context.Context, name string) error {
+	status, err := o.Client.GetStatus(ctx)
+	index := slices.IndexFunc(status.Stores, func(store protocol.StoreStatus) bool { return store.Name == name })
+	if err != nil || index < 0 || status.Stores[index].IsDrained {
+		return err
+	}
+	return cmp.Or(o.Client.DrainStore(ctx, name),
+		fmt.Errorf("the other stores of replica %d do not have its payloads yet; see `sparsemerge status`, and repeat the command", status.Stores[index].Replica))
 }

@@ -15,6 +15,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator/provision"
 	"sparsemerge/internal/platform/config"
+	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/wait"
 )
 
@@ -177,11 +178,29 @@ func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaRepo
 			return fmt.Errorf("it cannot reach coordinator %d at %s: %s", peer.ID, peer.Address, peer.Error)
 		}
 	}
+	if err := o.checkStores(status.Stores); err != nil {
+		return err
+	}
 	// The first report may be from before the replacement that the view shows as complete.
 	if report, err = o.Client.GetReplicaReport(ctx, report.Replica.Address); err == nil && len(report.Replica.UnrevokedIDs) > 0 {
 		return fmt.Errorf("the replaced coordinators %v are not revoked yet", report.Replica.UnrevokedIDs)
 	}
 	return err
+}
+
+// checkStores requires that every store of the cluster file has all payloads that it should have.
+func (o *Operator) checkStores(stores []protocol.StoreStatus) error {
+	for _, node := range o.ListNodes() {
+		index := slices.IndexFunc(stores, func(store protocol.StoreStatus) bool { return store.Name == node.Name })
+		isStore := node.Role == identity.RoleCoordinator || node.Server.Replica != 0
+		if index < 0 && isStore && stores != nil { // A coordinator of release 0.5.0 or earlier has no such list.
+			return fmt.Errorf("the leader has not registered the store of %s yet", node.Name)
+		}
+		if index >= 0 && stores[index].Problem != "" {
+			return fmt.Errorf("the store of %s is incomplete: %s", node.Name, stores[index].Problem)
+		}
+	}
+	return nil
 }
 
 // waitUntilSuccess repeats check until it succeeds. If ctx ends first, the error names the last failure.

@@ -65,6 +65,8 @@ type View struct {
 	Coordinators []string `json:"coordinators"`
 	// Caches are the member's aggregators for RouteCacheBlob, in the order of preference. A change does not change Tag.
 	Caches []string `json:"caches,omitempty"`
+	// Stores are likewise the member's aggregators for RouteSubmitUpdate.
+	Stores []string `json:"stores,omitempty"`
 	// Revocations has the certificates that the member must refuse from now on.
 	Revocations Revocations `json:"revocations,omitempty"`
 	// KeyEpoch is the Number of the newest KeyEpoch. A change changes Tag.

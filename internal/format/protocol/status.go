@@ -17,6 +17,7 @@ type Status struct {
 	RunRefusals RefusalCounts      `json:"run_refusals"`
 	Replicas    []ReplicaStatus    `json:"replicas"`
 	Aggregators []AggregatorStatus `json:"aggregators"`
+	Stores      []StoreStatus      `json:"stores"`
 	// IsKeyRotationDue is that of SigningKeyState.
 	IsKeyRotationDue bool `json:"is_key_rotation_due,omitzero"`
 }

@@ -73,7 +73,7 @@ func RemoveAggregator(directory string, id uint64, revoke func(name string, cuto
 		err = revoke(node.Name, cutoff)
 	}
 	if err != nil {
-		return Node{}, fmt.Errorf("%s was not removed, because the revocation of its certificates failed: %w", node.Name, err)
+		return Node{}, fmt.Errorf("%s was not removed, and its certificates may still be valid: %w", node.Name, err)
 	}
 	cluster.Aggregators = slices.Delete(cluster.Aggregators, index, index+1)
 	return node, writeClusterFile(directory, cluster)
