@@ -158,7 +158,9 @@ func (c *coordinator) handleWithdraw(call *apiCall) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.executeRequest(call, &round.Command{Withdraw: &round.Withdraw{Run: run, Member: call.member, Reason: withdrawal.Reason, IsDecline: withdrawal.IsTemporary}})
+	return c.executeRequest(call, &round.Command{Withdraw: &round.Withdraw{
+		Run: run, Member: call.member, Reason: withdrawal.Reason, IsDecline: withdrawal.IsTemporary, IsAway: withdrawal.IsTemporary && withdrawal.IsAway,
+	}})
 }
 
 func (c *coordinator) handleRejoin(call *apiCall) (any, error) {

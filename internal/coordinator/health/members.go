@@ -22,7 +22,9 @@ func AnnotateMembers(members []protocol.MemberStatus, now time.Time) []protocol.
 	annotated := make([]protocol.MemberStatus, len(members))
 	for index, member := range members {
 		member.DisplayState, member.OutOfContact = string(member.State), isOutOfContact(member)
-		if member.State == protocol.MemberActive && member.Withdrawn {
+		if member.State == protocol.MemberActive && member.Away {
+			member.DisplayState = "away"
+		} else if member.State == protocol.MemberActive && member.Withdrawn {
 			member.DisplayState = "withdrawn"
 		}
 		member.Note = strings.Join(listNotes(member, now), "; ")
@@ -42,11 +44,11 @@ func isOutOfContact(member protocol.MemberStatus) bool {
 }
 
 func isTooLate(member protocol.MemberStatus) bool {
-	missesReservations := member.ExpiredReservations >= protocol.LateMemberThreshold && !isRefusedInsteadOfLate(member)
-	return member.State == protocol.MemberActive && !member.Withdrawn && (missesReservations || (member.RequiredLinkMbit > 0 && !isOutOfContact(member)))
+	missesTurns := member.ExpiredReservations >= protocol.LateMemberThreshold && !isRefusedInsteadOfLate(member)
+	return member.State == protocol.MemberActive && !member.Withdrawn && (missesTurns || (member.RequiredLinkMbit > 0 && !isOutOfContact(member)))
 }
 
-// isRefusedInsteadOfLate reports whether refusals since the member's last saved update explain its expired reservations.
+// isRefusedInsteadOfLate reports whether refusals since the member's last saved update explain its timeouts.
 func isRefusedInsteadOfLate(member protocol.MemberStatus) bool {
 	var count uint64
 	for code, refusals := range member.Refusals {
@@ -63,6 +65,8 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 		notes = append(notes, "needs a new invitation after the restore")
 	case member.State == protocol.MemberInvited:
 		notes = append(notes, "invitation "+describeExpiry(member.InvitationExpiry, now))
+	case member.Away:
+		notes = append(notes, `returns by itself: "`+member.WithdrawalReason+`"`)
 	case member.Withdrawn:
 		notes = append(notes, `withdrew from the run: "`+member.WithdrawalReason+`"`)
 	case member.OutOfContact:
@@ -74,7 +78,7 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 	case member.Weight > 0 && member.Readiness == protocol.ReadinessIdle:
 		notes = append(notes, "not training")
 	case isTooLate(member):
-		notes = append(notes, fmt.Sprintf("too late for its last %d reservations", member.ExpiredReservations))
+		notes = append(notes, fmt.Sprintf("too late in its last %d turns", member.ExpiredReservations))
 	}
 	if member.EnrolsSuspended {
 		notes = append(notes, "suspended once it joins")

@@ -103,6 +103,9 @@ func DescribeMissingMembers(status protocol.Status) string {
 		return ""
 	}
 	message := fmt.Sprintf("the run waits for more active members (%d); see `sparsemerge member list`", requiredCount-activeCount)
+	if slices.ContainsFunc(status.Members, func(member protocol.MemberStatus) bool { return member.Away }) {
+		return message + ". It continues once members that are away return"
+	}
 	if activeCount == 0 && slices.ContainsFunc(status.Members, func(member protocol.MemberStatus) bool { return member.Withdrawn }) {
 		return "every active member has withdrawn; end the run with `sparsemerge run stop`, or invite other members; `sparsemerge member list` has their reasons"
 	}

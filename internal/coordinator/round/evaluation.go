@@ -56,13 +56,14 @@ func (e *Evaluation) AddScore(member uint32, evaluation protocol.Evaluation) {
 }
 
 // isTrainer reports whether member belongs to the voters. Until an update is saved all members do, so that the first to
-// start are no majority. An absent member stays for reportWindow rounds after its last saved update.
+// start are no majority. A member that is absent or away stays for reportWindow rounds after its last saved update.
 func (r *Run) isTrainer(member *Member) bool {
 	participant := r.Participants[member.ID]
-	if member.State != protocol.MemberActive || participant.IsWithdrawn {
+	if member.State != protocol.MemberActive || (participant.IsWithdrawn && !participant.IsAway) {
 		return false
 	}
-	return r.TrainedRoundCount == 0 || !participant.IsAbsent || (participant.SavedCount > 0 && participant.MissedStreak < reportWindow)
+	isRecent := participant.SavedCount > 0 && r.GetVersion() < participant.LastSavedRound+reportWindow
+	return r.TrainedRoundCount == 0 || isRecent || (!participant.IsAbsent && !participant.IsAway)
 }
 
 func (s *State) addVoters(run *Run) {

@@ -70,6 +70,8 @@ type Participant struct {
 	WithdrawalReason string `json:"withdrawal_reason,omitzero"`
 	// IsDeclining is true if the member may end its withdrawal.
 	IsDeclining bool `json:"is_declining,omitzero"`
+	// IsAway is true if that withdrawal is an ordinary absence.
+	IsAway bool `json:"is_away,omitzero"`
 
 	// Statistics come from the header of the last saved or pending update.
 	Statistics Statistics `json:"statistics,omitzero"`

@@ -33,7 +33,7 @@ func (s *State) GetStatus(elapsed time.Duration) protocol.Status {
 			SavedCount: participant.SavedCount, EligibleCount: participant.EligibleCount, LastSavedRound: participant.LastSavedRound,
 			LongestMissedStreak: participant.LongestMissedStreak, StateLossCount: participant.StateLossCount,
 			MemberActivity: s.Audit.Activity.Members[member.ID],
-			Withdrawn:      participant.IsWithdrawn, WithdrawalReason: participant.WithdrawalReason, HasConnected: member.HasConnected,
+			Withdrawn:      participant.IsWithdrawn, Away: participant.IsAway, WithdrawalReason: participant.WithdrawalReason, HasConnected: member.HasConnected,
 		}
 		if run := s.GetLastRun(); run != nil && participant.LastSavedRound > run.GetVersion() {
 			memberStatus.EligibleCount++ // SavedCount already includes the unpublished round.

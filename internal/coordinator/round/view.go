@@ -53,8 +53,8 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 	participant := run.Participants[view.Member.ID]
 	view.Member.LastSavedRound, view.Member.Withdrawn = participant.LastSavedRound, participant.IsWithdrawn && !participant.IsDeclining
 	view.Member.ExpiredReservations = participant.TimeoutCount
-	if view.Member.Declining = participant.IsDeclining; view.Member.Declining {
-		view.Tag += ".declining"
+	if view.Member.Declining, view.Member.Away = participant.IsDeclining, participant.IsAway; view.Member.Declining {
+		view.Tag += fmt.Sprintf(".declining.%t", participant.IsAway)
 	} else if participant.IsWithdrawn {
 		view.Tag += ".withdrawn"
 	}

@@ -12,6 +12,8 @@ type Withdraw struct {
 	Reason string         `json:"reason"`
 	// IsDecline makes the withdrawal temporary. It also covers the open round, to which the member sends nothing.
 	IsDecline bool `json:"is_decline,omitzero"`
+	// IsAway marks a temporary withdrawal as an ordinary absence.
+	IsAway bool `json:"is_away,omitzero"`
 	// IsRejoin ends a temporary withdrawal instead.
 	IsRejoin bool `json:"is_rejoin,omitzero"`
 }
@@ -25,17 +27,18 @@ func (c *Withdraw) computeDecision(s *State, _ *Command) (decision, error) {
 	if c.IsRejoin {
 		return c.decideRejoin(s, run)
 	}
-	if participant.IsWithdrawn && (c.IsDecline || !participant.IsDeclining) {
+	if isStronger := (participant.IsDeclining && !c.IsDecline) || (participant.IsAway && !c.IsAway); participant.IsWithdrawn && !isStronger {
 		return decision{}, nil
 	}
 	return newEffect(func(log auditor) {
 		run.changeParticipant(c.Member, func(participant *Participant) {
 			participant.IsWithdrawn, participant.IsDeclining, participant.WithdrawalReason = true, c.IsDecline, truncateDetail(c.Reason)
+			participant.IsAway = c.IsAway
 		})
 		if c.IsDecline && run.Round != nil {
 			run.deselectMember(c.Member)
 			run.settleUpdates()
-			run.Round.Closed = run.Round.Closed || run.isCompleteWithoutDecliners()
+			run.Round.Closed = run.Round.Closed || s.isCompleteWithoutDecliners(run)
 		}
 		log(protocol.AuditRecord{Event: protocol.EventWithdrawn, Run: run.ID, Round: run.GetVersion() + 1, Member: c.Member, Detail: c.Reason})
 	}), nil
@@ -60,25 +63,30 @@ func (c *Withdraw) decideRejoin(s *State, run *Run) (decision, error) {
 func (s *State) cancelWithdrawal(member uint32) {
 	if run := s.GetLastRun(); run != nil && run.Participants[member].IsWithdrawn {
 		run.changeParticipant(member, func(participant *Participant) {
-			participant.IsWithdrawn, participant.IsDeclining, participant.WithdrawalReason = false, false, ""
+			participant.IsWithdrawn, participant.IsDeclining, participant.IsAway, participant.WithdrawalReason = false, false, false, ""
 		})
 	}
 }
 
 // isCompleteWithoutDecliners reports whether the open round has the quorum of the members that have not declined it, or
-// those are too few to save an update. It would otherwise last until its deadline. The minimum is never lowered.
-func (r *Run) isCompleteWithoutDecliners() bool {
-	round, remainingCount := r.Round, 0
+// those are too few to save an update. It would otherwise last until its deadline. The minimum is never lowered. Members
+// that are only away may return to the round, so it does not close empty unless another could open.
+func (s *State) isCompleteWithoutDecliners(r *Run) bool {
+	round, remainingCount, awayCount := r.Round, 0, 0
 	for member := range round.Roster {
-		if round.hasArrived(member) || !r.Participants[member].IsDeclining {
+		if participant := r.Participants[member]; round.hasArrived(member) || !participant.IsDeclining {
 			remainingCount++
+		} else if participant.IsAway {
+			awayCount++
 		}
 	}
 	if remainingCount == len(round.Roster) {
 		return false
 	}
 	if len(round.Saved) == 0 {
-		return remainingCount < max(1, round.Descriptor.MinimumUpdates)
+		minimumCount := max(1, round.Descriptor.MinimumUpdates)
+		availableCount, _ := s.countRunMembers(r)
+		return remainingCount+awayCount < minimumCount || (remainingCount < minimumCount && availableCount >= r.Settings.CountRequiredMembers(false))
 	}
 	quorumCount, _ := r.Settings.ComputeQuorum(remainingCount)
 	return len(round.Saved) >= quorumCount && (round.Uploaders.countPrioritySlots(0) == 0 || round.HasTimedOut())

@@ -118,6 +118,8 @@ type MemberView struct {
 	Withdrawn bool `json:"withdrawn,omitzero"`
 	// Declining is true instead during a temporary withdrawal.
 	Declining bool `json:"declining,omitzero"`
+	// Away is true with Declining if that withdrawal has Withdrawal.IsAway.
+	Away bool `json:"away,omitzero"`
 	// StateMark is the mark that RouteStateMark stored last. It is nil until every coordinator has that route.
 	StateMark *StateMark `json:"state_mark,omitempty"`
 	// ExpiredReservations counts the rounds since the member's last saved update in which it had priority, and was too late.
@@ -161,6 +163,8 @@ type Withdrawal struct {
 	Reason string `json:"reason"`
 	// IsTemporary withdraws the member from the open round too, and only until it calls RouteRejoin.
 	IsTemporary bool `json:"is_temporary,omitzero"`
+	// IsAway marks a temporary withdrawal as an ordinary absence, such as the end of the member's training hours.
+	IsAway bool `json:"is_away,omitzero"`
 }
 
 // StateLoss reports that a member's disk was lost or rolled back.

@@ -145,6 +145,8 @@ type MemberStatus struct {
 	// Withdrawn is true if the member has left the last run.
 	Withdrawn        bool   `json:"withdrawn,omitempty"`
 	WithdrawalReason string `json:"withdrawal_reason,omitempty"`
+	// Away is true with Withdrawn if the member has announced an ordinary absence, from which it returns by itself.
+	Away bool `json:"away,omitempty"`
 	// WeightLimited is true while screening lowers the member's weight in the rosters of the last run.
 	WeightLimited bool `json:"weight_limited,omitempty"`
 	MemberActivity
