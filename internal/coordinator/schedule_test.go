@@ -24,7 +24,7 @@ func startScheduledRun(t *testing.T, memberCount int, cycle time.Duration) *fixt
 	})
 }
 
-// startMembers lets members take part in every round until the test ends. They ignore hold_seconds, report a
+// startMembers lets members take part in every round until the test ends. They ignore their standby, report a
 // false cycle time, and train for trainingTime even if the round closes meanwhile.
 func (f *fixture) startMembers(members []*testMember, trainingTime time.Duration) {
 	ctx, cancel := context.WithCancel(f.Context())
@@ -136,7 +136,7 @@ func TestTheDeadlineOfRoundOneCountsFromTheFirstReadyMember(t *testing.T) {
 
 func TestMembersWithFalseCycleTimesHoldARoundForAtMost110PercentOfTheCycle(t *testing.T) {
 	t.Parallel()
-	const cycle = time.Second // Every third round may last this long with any cycle.
+	const cycle = time.Second // This is also the lead time of a client that reports none.
 	f := startScheduledRun(t, 10, cycle)
 	for _, member := range f.members[8:] {
 		header := f.createHeader(member, 1)
@@ -144,14 +144,13 @@ func TestMembersWithFalseCycleTimesHoldARoundForAtMost110PercentOfTheCycle(t *te
 		f.submitUpdate(member.Client, f.signUpdate(member.key, header, 10, 1), protocol.OutcomeSaved)
 		f.startPolling(member, protocol.ReadinessReady)
 	}
-	f.startMembers(f.members[:8], 0)
-	// The deadline is beyond the test's timeout, so only the expiry of the reservations lets these rounds close.
+	f.startMembers(f.members[:7], 0)
+	// The deadline is beyond the test's timeout, so only the rounds' timeouts let them close. An idle member is on standby until then.
 	var longestHoldSeconds float64
-	f.waitForView(f.members[0], func(view client.View) bool {
+	f.waitForView(f.members[7], func(view client.View) bool {
 		longestHoldSeconds = max(longestHoldSeconds, view.Member.HoldSeconds)
-		return view.Version >= 6
+		return view.Version >= 6 && longestHoldSeconds > 0
 	})
-	require.Positive(t, longestHoldSeconds)
 	require.LessOrEqual(t, longestHoldSeconds, 1.1*cycle.Seconds())
 }
 
@@ -161,7 +160,7 @@ func TestAMemberDelaysNoRoundDuringItsOutageAndIsAwaitedOnItsReturn(t *testing.T
 	returning := f.members[1]
 	f.startPolling(returning, protocol.ReadinessReady)()
 	f.startMembers(f.members[:1], 0)
-	// One reservation lasts 66 s, longer than the test's timeout.
+	// A round's timeout is 66 s, longer than the test's timeout.
 	f.waitForVersion(20)
 
 	f.startPolling(returning, protocol.ReadinessReady)
