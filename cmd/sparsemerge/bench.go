@@ -62,6 +62,8 @@ names them as unavailable.`,
 	flags.IntVar(&options.CohortCount, "cohort", 0, "members that are offline in 6 of every 20 rounds, and return together")
 	flags.IntVar(&options.AgentCount, "agents", 0, "members that are real agent processes, whose residuals are checked (default 2 with --faults)")
 	flags.BoolVar(&condition.HasFaults, "faults", false, "inject faults into the local cluster and the agents, one at a time")
+	flags.StringSliceVar(&options.FaultNames, "fault-kinds", nil,
+		"inject only these `faults`, such as slow_link/leader,overload, each once, at peak traffic and after healthy rounds; implies --faults, without agents or --probe")
 	flags.BoolVar(&options.ProbeReplicas, "probe", false, "also read from every replica 20 times a second, to find stale answers; --faults implies it")
 	flags.IntVar(&condition.FaultCount, "fault-count", 0, "with --faults, continue beyond --rounds until this many faults are healed")
 	flags.DurationVar(&condition.Duration, "duration", 0, "continue beyond --rounds for at least this long")
@@ -77,7 +79,7 @@ names them as unavailable.`,
 	flags.Var(&options.MemberLoss, "member-loss", "packet loss on the members' links in each direction, such as 0.5%")
 	flags.StringVar(&options.Directory, "work-directory", os.TempDir(), "`directory` in which a temporary one holds the local cluster; its disk affects the results")
 	flags.BoolVar(&keepFiles, "keep", false, "keep the temporary directory, as after a violation")
-	for _, name := range []string{"faults", "coordinators", "aggregators", "stores", "server-cores", "server-mbit", "region-round-trip", "member-round-trip", "member-loss"} {
+	for _, name := range []string{"faults", "fault-kinds", "coordinators", "aggregators", "stores", "server-cores", "server-mbit", "region-round-trip", "member-round-trip", "member-loss"} {
 		command.MarkFlagsMutuallyExclusive(clusterFlag, name)
 	}
 	for _, name := range []string{"duration", "agents", "hostile", "delaying", "cohort"} {
@@ -92,16 +94,19 @@ names them as unavailable.`,
 			options.AggregatorCount = 0
 		}
 		options.MemberCount /= options.GeneratorCount
-		if condition.HasFaults {
+		hasAllFaults := condition.HasFaults && len(options.FaultNames) == 0
+		if condition.HasFaults = hasAllFaults || len(options.FaultNames) > 0; condition.HasFaults {
 			if options.Injector, err = newFaultInjector(); err != nil {
 				return withExitCode(exitUsage, err)
 			}
+		}
+		if hasAllFaults {
 			options.ProbeReplicas = true
 			if !flags.Changed("scheduled-percent") {
 				options.ScheduledPercent = 0
 			}
 		}
-		if condition.HasFaults && !flags.Changed("agents") && options.MemberCount >= faultAgentRosterCount {
+		if hasAllFaults && !flags.Changed("agents") && options.MemberCount >= faultAgentRosterCount {
 			options.AgentCount = faultAgentCount
 		}
 		if err := errors.Join(options.ValidateFields(), condition.ValidateRanges()); err != nil {
@@ -137,6 +142,9 @@ func runBench(command *cobra.Command, options bench.Options, condition bench.Sto
 		return err
 	}
 	defer func() { err = errors.Join(err, session.Close()) }()
+	if len(options.FaultNames) > 0 && condition.FaultCount == 0 {
+		condition.FaultCount = options.Injector.CountFaults()
+	}
 	session.RunRounds(ctx, condition)
 	var report bench.Report
 	if ctx.Err() == nil {
@@ -173,6 +181,13 @@ func printBenchReport(output io.Writer, report bench.Report) {
 	for _, name := range slices.Sorted(maps.Keys(report.Stages)) {
 		stage := report.Stages[name]
 		fmt.Fprintf(output, "%s\t%d\t%.3f\t%.3f\t%.3f\n", name, stage.Count, stage.Median, stage.P99, stage.Max)
+	}
+	if report.FaultCount > 0 {
+		fmt.Fprint(output, "\nFAULT\tLONGEST ROUND/MEDIAN\tSAVED BYTES/HEALTHY\tPAUSE (s)\tROUNDS (s)\n")
+	}
+	for _, name := range slices.Sorted(maps.Keys(report.Faults)) {
+		fault := report.Faults[name]
+		fmt.Fprintf(output, "%s\t%.2f\t%.2f\t%.2f\t%.1f\n", name, fault.LongestRoundToMedian, fault.SavedBytesToHealthy, fault.PauseMaxSeconds, fault.RoundSeconds)
 	}
 	fmt.Fprint(output, "\nSERVER, PER ROUND\tIN (MB)\tOUT (MB)\tFSYNCED (MB)\tCPU (s)\tPEAK (MB)\n")
 	roundCount := float64(max(1, report.RoundsPublished))

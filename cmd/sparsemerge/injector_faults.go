@@ -9,7 +9,8 @@ import (
 
 const versionSuffix = "+faults"
 
-// newFaultInjector is the binary's only reference to package faults.
+func init() { faults.ObserveSyncs() }
+
 func newFaultInjector() (bench.FaultInjector, error) {
 	return new(faults.Injector), nil
 }

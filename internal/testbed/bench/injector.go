@@ -18,7 +18,9 @@ type FaultInjector interface {
 	// without an emulated network.
 	AttachAgent(agent *localcluster.Process, host *wan.Host) (dataDirectory, proxy string, err error)
 	// AttachTrainers receives one trainer for each call of AttachAgent, in the same order.
-	AttachTrainers(trainers []*loadgen.Trainer)
+	AttachTrainers(trainers []*loadgen.Trainer) error
+	// CountFaults returns the number of faults after which each has been injected once.
+	CountFaults() int
 	// RunSchedule injects faults until ctx ends, and returns with the last one healed.
 	RunSchedule(ctx context.Context) error
 	GetReport() FaultReport
@@ -31,7 +33,7 @@ type FaultReport struct {
 	// FailoverMaxSeconds is the longest pause after the loss of one server. It is nil if no server was lost.
 	FailoverMaxSeconds *float64                `json:"failover_max_seconds"`
 	Faults             map[string]FaultOutcome `json:"faults,omitempty"`
-	// FaultsUnavailable names the faults that need root on Linux, and why this user cannot inject them.
+	// FaultsUnavailable names the faults that this cluster or user cannot have, and why.
 	FaultsUnavailable string `json:"faults_unavailable,omitempty"`
 }
 
@@ -40,4 +42,10 @@ type FaultOutcome struct {
 	Count int `json:"count"`
 	// PauseMaxSeconds is the longest pause in acknowledgements and publication from injection to recovery.
 	PauseMaxSeconds float64 `json:"pause_max_seconds"`
+	// LongestRoundToMedian is the longest round from injection to recovery, over the median of the healthy rounds.
+	LongestRoundToMedian float64 `json:"longest_round_to_median"`
+	// SavedBytesToHealthy is the lowest ratio of the saved bytes per second under the fault to those of the healthy rounds.
+	SavedBytesToHealthy float64 `json:"saved_bytes_to_healthy"`
+	// RoundSeconds has the rounds of the last injection.
+	RoundSeconds []float64 `json:"round_seconds"`
 }

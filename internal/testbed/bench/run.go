@@ -83,7 +83,8 @@ func (s *Session) FinishRun(ctx context.Context) Report {
 	ctx, cancel := context.WithTimeout(ctx, finalCheckTimeout)
 	defer cancel()
 	var report Report
-	report.ResourceReport = s.sampler.buildReport(ctx, s.Workload.BuildReport())
+	report.Report = s.Workload.BuildReport()
+	report.ResourceReport = s.sampler.buildReport(ctx, report.Report)
 	if s.options.Injector != nil {
 		report.FaultReport = s.options.Injector.GetReport()
 	}
@@ -98,7 +99,8 @@ func (s *Session) FinishRun(ctx context.Context) Report {
 	if err != nil {
 		s.Workload.Checker.ReportViolation(history.Availability, "final checks: %v", err)
 	}
-	report.Report = s.Workload.BuildReport()
+	checked := s.Workload.BuildReport()
+	report.Counts, report.Violations, report.ViolationCount = checked.Counts, checked.Violations, checked.ViolationCount
 	return report
 }
 
@@ -110,7 +112,12 @@ func (s *Session) waitForAgents(ctx context.Context) error {
 		if index < 0 {
 			return nil
 		}
-		if err := s.Workload.CheckNewVersions(ctx); err != nil {
+		err := s.Workload.CheckNewVersions(ctx)
+		if err == nil && s.options.Network != nil { // An agent on a slow link can be saved from its residual, and then has no task in that round.
+			nextVersion := s.Workload.GetProgress().Version + 1
+			err = s.Workload.RunRounds(ctx, func() bool { return s.Workload.GetProgress().Version >= nextVersion })
+		}
+		if err != nil {
 			return fmt.Errorf("%s offered no task after version %d: %w; the end of its log:\n%s", s.agents[index].Name, version, err, s.agents[index].ReadLogTail())
 		}
 		time.Sleep(pollPeriod)

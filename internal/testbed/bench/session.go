@@ -38,6 +38,8 @@ type Options struct {
 	Binary string
 	// Injector, unless nil, controls the links and disks of the local cluster.
 	Injector FaultInjector
+	// FaultNames, if any, select the faults and their order. Each then follows healthy rounds, and starts at peak traffic.
+	FaultNames []string
 }
 
 // Session is a cluster with an enrolled workload whose run has been created.
@@ -96,7 +98,9 @@ func StartSession(ctx context.Context, options Options) (_ *Session, err error) 
 		startTrainer()
 	}
 	if options.Injector != nil {
-		options.Injector.AttachTrainers(s.Trainers)
+		if err := options.Injector.AttachTrainers(s.Trainers); err != nil {
+			return nil, err
+		}
 	}
 	s.sampler = startSampler(ctx, s)
 	return s, nil

@@ -16,6 +16,8 @@ const (
 	RoleLeader     Role = "leader"
 	RoleFollower   Role = "follower"
 	RoleAggregator Role = "aggregator"
+	RoleStore      Role = "store"
+	RoleMembers    Role = "members"
 	RoleAgent      Role = "agent"
 	RoleTrainer    Role = "trainer"
 	RoleCluster    Role = "cluster"
@@ -27,6 +29,7 @@ type injection struct {
 	load           *loadgen.Workload
 	random         *rand.Rand
 	target, leader *Target
+	role           Role
 }
 
 // kind is one kind of fault.
@@ -38,8 +41,10 @@ type kind struct {
 	// mayBlockRounds marks a fault that takes a majority or all members away, so that rounds resume only when it is healed.
 	mayBlockRounds bool
 	needsLoopDisk  bool
-	// needsProxies marks a fault that is unavailable on an emulated network.
-	needsProxies bool
+	// needsProxies marks a fault that is unavailable on an emulated network, and needsEmulation the opposite.
+	needsProxies, needsEmulation bool
+	// isDegradation marks a fault under which everything still works, but slowly.
+	isDegradation bool
 	// isAppended marks a fault that follows the shuffled ones, so that it changes no seed's order or parameters of those.
 	isAppended bool
 	inject     func(ctx context.Context, i injection) (heal func() error, err error)
@@ -47,9 +52,10 @@ type kind struct {
 
 var (
 	replicaRoles = []Role{RoleLeader, RoleFollower}
-	diskRoles    = []Role{RoleLeader, RoleFollower, RoleAgent}
-	serverRoles  = []Role{RoleLeader, RoleFollower, RoleAggregator}
-	processRoles = []Role{RoleLeader, RoleFollower, RoleAggregator, RoleAgent}
+	diskRoles    = []Role{RoleLeader, RoleFollower, RoleAgent, RoleStore}
+	serverRoles  = []Role{RoleLeader, RoleFollower, RoleAggregator, RoleStore}
+	processRoles = []Role{RoleLeader, RoleFollower, RoleAggregator, RoleAgent, RoleStore}
+	storageRoles = []Role{RoleLeader, RoleFollower, RoleStore}
 	clusterRoles = []Role{RoleCluster}
 )
 
@@ -95,7 +101,7 @@ var catalog = []kind{
 	{name: "full_disk", roles: diskRoles, needsLoopDisk: true, inject: func(_ context.Context, i injection) (func() error, error) {
 		return i.FillDisk(i.target)
 	}},
-	{name: "corrupt_blobs", roles: replicaRoles, inject: func(_ context.Context, i injection) (func() error, error) {
+	{name: "corrupt_blobs", roles: storageRoles, inject: func(_ context.Context, i injection) (func() error, error) {
 		return func() error { return nil }, i.CorruptBlobs(i.target, i.random)
 	}},
 	{name: "empty_disk", roles: diskRoles, inject: func(_ context.Context, i injection) (func() error, error) {
@@ -137,6 +143,15 @@ var catalog = []kind{
 	{name: "power_loss_during_recovery", roles: clusterRoles, mayBlockRounds: true, needsLoopDisk: true, inject: injectPowerLossDuringRecovery},
 	{name: "flapping_links", roles: clusterRoles, inject: injectFlappingLinks},
 	{name: "rotate_signing_key", roles: replicaRoles, isAppended: true, inject: injectKeyRotation},
+	{name: "kill_region", roles: replicaRoles, isAppended: true, inject: func(_ context.Context, i injection) (func() error, error) {
+		return KillTargets(i.listRegion()...), nil
+	}},
+	{name: "partition_region", roles: replicaRoles, isAppended: true, inject: injectRegionPartition},
+	{name: "slow_disk", roles: storageRoles, isAppended: true, isDegradation: true, inject: injectSlowDisk},
+	{name: "slow_cpu", roles: append(slices.Clone(serverRoles), RoleCluster), isAppended: true, isDegradation: true, inject: injectSlowCPU},
+	{name: "slow_link", roles: serverRoles, isAppended: true, isDegradation: true, needsEmulation: true, inject: injectSlowLink},
+	{name: "lossy_link", roles: append(slices.Clone(serverRoles), RoleMembers), isAppended: true, isDegradation: true, needsEmulation: true, inject: injectLossyLink},
+	{name: "overload", roles: clusterRoles, isAppended: true, isDegradation: true, needsEmulation: true, inject: injectOverload},
 }
 
 func wrapInfallibleUndo(heal func()) (func() error, error) {

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"log/slog"
 	"path/filepath"
 
 	"sparsemerge/internal/operator/localcluster"
@@ -23,17 +24,20 @@ type Injector struct {
 	Testbed *Testbed
 
 	workload *loadgen.Workload
-	seed     uint64
+	options  bench.Options
 }
 
 // AttachCluster creates the Testbed.
 func (i *Injector) AttachCluster(cluster *localcluster.Cluster, options bench.Options) (_ loadgen.DialFunc, err error) {
 	updateSize := int64(4 * float64(options.ParameterCount) / options.Compression)
 	diskSize := baseDiskSize + diskSizePerUpdateByte*int64(options.MemberCount)*updateSize + diskSizePerParameter*int64(options.ParameterCount)
+	if !needsLoopDisks(options.FaultNames) {
+		diskSize = 0
+	}
 	if i.Testbed, err = NewTestbed(cluster, options.Network, filepath.Join(options.Directory, "disks"), diskSize); err != nil {
 		return nil, err
 	}
-	i.seed = options.Seed
+	i.options = options
 	return i.Testbed.Network.GetDialer(SimulatedMembers), nil
 }
 
@@ -51,11 +55,18 @@ func (i *Injector) AttachAgent(agent *localcluster.Process, host *wan.Host) (dat
 }
 
 // AttachTrainers completes the targets and creates the Schedule.
-func (i *Injector) AttachTrainers(trainers []*loadgen.Trainer) {
+func (i *Injector) AttachTrainers(trainers []*loadgen.Trainer) (err error) {
 	for index, trainer := range trainers {
 		i.Testbed.Agents[index].Trainer = trainer
 	}
-	i.Schedule = NewSchedule(i.Testbed, i.workload, i.seed)
+	i.Schedule = NewSchedule(i.Testbed, i.workload, i.options.Seed)
+	if i.isSelected = len(i.options.FaultNames) > 0; i.isSelected {
+		i.faults, err = selectFaults(i.faults, i.options.FaultNames)
+		i.report.FaultsUnavailable = ""
+	} else if i.report.FaultsUnavailable != "" {
+		slog.Warn(i.report.FaultsUnavailable)
+	}
+	return err
 }
 
 // Close closes the Testbed, if there is one.

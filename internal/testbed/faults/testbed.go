@@ -1,5 +1,6 @@
 // Package faults injects faults into the real processes of a local cluster: signals, partitions, dropped replies,
-// power loss, full, corrupt, empty and old disks, wrong clocks and wrong sums. The servers have no code for it.
+// power loss, full, corrupt, empty and old disks, wrong clocks and sums, slow machines and overload. Only a binary
+// with the build tag "faults" has code for it.
 package faults
 
 import (
@@ -27,7 +28,7 @@ const (
 // Target is a process that faults can hit.
 type Target struct {
 	*localcluster.Process
-	// DataDirectory is empty for an aggregator. RuntimeDirectory is set only for a coordinator.
+	// DataDirectory is empty for an aggregator that is no store. So is RuntimeDirectory, and for an agent.
 	DataDirectory, RuntimeDirectory string
 	// Node is set for a coordinator or aggregator, and Trainer for an agent.
 	Node    *localcluster.Node
@@ -38,9 +39,9 @@ type Target struct {
 
 // Testbed is a local cluster whose links and disks are under the control of this process.
 type Testbed struct {
-	Cluster                           *localcluster.Cluster
-	Network                           *Network
-	Coordinators, Aggregators, Agents []*Target
+	Cluster                                   *localcluster.Cluster
+	Network                                   *Network
+	Coordinators, Aggregators, Stores, Agents []*Target
 	// DiskError, if not nil, says why this user cannot mount loop devices. Power loss and full disks are then unavailable.
 	DiskError error
 
@@ -50,7 +51,7 @@ type Testbed struct {
 }
 
 // NewTestbed routes the connections of cluster, whose nodes must not have started, through proxies unless emulation is set, and gives each
-// coordinator a file system of diskSize bytes in directory. The caller must call Close after closing the cluster.
+// coordinator and store a file system of diskSize bytes in directory, unless that is 0. The caller must call Close after closing the cluster.
 func NewTestbed(cluster *localcluster.Cluster, emulation *wan.Network, directory string, diskSize int64) (_ *Testbed, err error) {
 	names := map[string]string{}
 	for _, node := range cluster.ListNodes() {
@@ -71,13 +72,19 @@ func NewTestbed(cluster *localcluster.Cluster, emulation *wan.Network, directory
 		if err := config.ReadTOML(filepath.Join(node.Directory, config.NodeFile), &settings); err != nil {
 			return nil, err
 		}
-		if slices.Contains(cluster.Coordinators, node) {
+		switch {
+		case slices.Contains(cluster.Coordinators, node):
 			b.Coordinators = append(b.Coordinators, target)
-			b.attachDisk(target)
-			target.RuntimeDirectory, node.DataDirectory, settings.DataDirectory = node.RuntimeDirectory, target.DataDirectory, target.DataDirectory
-		} else {
+		case node.Replica != 0:
+			b.Stores = append(b.Stores, target)
+		default:
 			b.Aggregators = append(b.Aggregators, target)
 		}
+		if node.Replica != 0 {
+			b.attachDisk(target)
+			target.RuntimeDirectory, node.DataDirectory, settings.DataDirectory = node.RuntimeDirectory, target.DataDirectory, target.DataDirectory
+		}
+		node.Environment = append(node.Environment, slowDiskVariable+"="+target.getSlowDiskMarker())
 		if emulation == nil {
 			if settings.Proxy, err = b.Network.StartProxy(b.Network.GetDialer(node.Name)); err != nil {
 				return nil, err
@@ -102,7 +109,7 @@ func (b *Testbed) AddAgent(process *localcluster.Process) *Target {
 func (b *Testbed) attachDisk(target *Target) {
 	mountPath := filepath.Join(b.directory, target.Name)
 	target.DataDirectory = filepath.Join(mountPath, "data")
-	if b.DiskError == nil {
+	if b.DiskError == nil && b.diskSize > 0 {
 		if disk, err := createLoopDisk(mountPath, b.diskSize); err != nil {
 			b.DiskError = err
 		} else {
@@ -111,10 +118,13 @@ func (b *Testbed) attachDisk(target *Target) {
 	}
 }
 
-// ListTargets returns the coordinators, the aggregators and the agents.
-func (b *Testbed) ListTargets() []*Target {
-	return slices.Concat(b.Coordinators, b.Aggregators, b.Agents)
+// ListServers returns the coordinators, the aggregators and the stores.
+func (b *Testbed) ListServers() []*Target {
+	return slices.Concat(b.Coordinators, b.Aggregators, b.Stores)
 }
+
+// ListTargets returns the servers and the agents.
+func (b *Testbed) ListTargets() []*Target { return append(b.ListServers(), b.Agents...) }
 
 // ListReplicationRules returns the rules that hold all traffic between coordinators.
 func (b *Testbed) ListReplicationRules() (rules []Rule) {
@@ -133,7 +143,7 @@ func (b *Testbed) ListOutboundRules(target *Target) []Rule {
 
 // ListInboundRules returns the rules that hold the connections that servers open to target. Members still reach it.
 func (b *Testbed) ListInboundRules(target *Target) (rules []Rule) {
-	for _, source := range slices.Concat(b.Coordinators, b.Aggregators) {
+	for _, source := range b.ListServers() {
 		rules = append(rules, Rule{Source: source.Name, Destination: target.Name, Effect: HoldTraffic})
 	}
 	return rules

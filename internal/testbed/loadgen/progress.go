@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"sparsemerge/internal/platform/wait"
@@ -58,6 +59,28 @@ func (w *Workload) WaitForPeak(ctx context.Context) {
 	})
 }
 
+// WaitForFullPeak waits until three quarters as many uploads are in flight as at the peak of the last round.
+func (w *Workload) WaitForFullPeak(ctx context.Context) {
+	w.WaitForProgress(ctx, func(progress Progress) bool {
+		w.recorder.mutex.Lock()
+		defer w.recorder.mutex.Unlock()
+		return progress.PendingCount > 0 && 4*progress.PendingCount >= 3*w.recorder.getTimeline(progress.Version).peakUploadCount
+	})
+}
+
+// WaitForVersion waits until version has been published.
+func (w *Workload) WaitForVersion(ctx context.Context, version uint32) {
+	w.WaitForProgress(ctx, func(progress Progress) bool { return progress.Version >= version })
+}
+
+// ListRounds returns the published rounds from firstVersion on.
+func (w *Workload) ListRounds(firstVersion uint32) []Round {
+	w.recorder.mutex.Lock()
+	defer w.recorder.mutex.Unlock()
+	index, _ := w.recorder.findRound(firstVersion)
+	return slices.Clone(w.recorder.rounds[index:])
+}
+
 // WaitForRound waits until a round that is not closed yet has been published, and every upload that started
 // before that has its reply.
 func (w *Workload) WaitForRound(ctx context.Context) {
@@ -66,7 +89,7 @@ func (w *Workload) WaitForRound(ctx context.Context) {
 	if start.IsRoundClosed {
 		version++
 	}
-	w.WaitForProgress(ctx, func(progress Progress) bool { return progress.Version >= version })
+	w.WaitForVersion(ctx, version)
 	cutoff := time.Now()
 	w.WaitForProgress(ctx, func(Progress) bool { return !w.recorder.hasUploadBefore(cutoff) })
 }

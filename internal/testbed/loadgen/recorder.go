@@ -3,6 +3,7 @@ package loadgen
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,7 +49,10 @@ const (
 // timeline holds the times at which any client first observed the events of one round.
 type timeline struct {
 	trainedCount, savedCount, quorumCount int
-	opened, quorumTrained, closed         time.Time
+	// peakUploadCount is the largest number of uploads in flight.
+	peakUploadCount               int
+	savedBytes                    int64
+	opened, quorumTrained, closed time.Time
 	// target is the time from the opening until every upload should be complete.
 	target time.Duration
 }
@@ -78,11 +82,8 @@ type recorder struct {
 
 	// uploadedBytes and savedBytes leave round 1 out.
 	uploadedBytes, savedBytes int64
-	// publishedBytes is savedBytes at publicationTime.
-	publishedBytes       int64
-	firstPublicationTime time.Time
-	// TakeLongestRound resets longestRound.
-	longestRound time.Duration
+	// rounds begins with round 2, because round 1 includes the start.
+	rounds []Round
 
 	trainingTimes map[uint32]time.Duration
 	// Members ran on their own from the opening of round 1, startTime, until endTime.
@@ -157,11 +158,9 @@ func (r *recorder) recordView(view client.View) {
 		r.recordClose(view.Version)
 		r.restartPause()
 		r.addSample(stagePublication, time.Since(r.getTimeline(view.Version).closed))
-		if r.publishedBytes = r.savedBytes; r.version == 0 {
-			r.firstPublicationTime = time.Now()
-		} else {
+		for version := max(r.version, 1) + 1; r.version > 0 && version <= view.Version; version++ {
 			duration := time.Since(r.publicationTime) / time.Duration(view.Version-r.version)
-			r.longestRound = max(r.longestRound, duration)
+			r.rounds = append(r.rounds, Round{Version: version, Seconds: roundFigure(duration.Seconds()), SavedBytes: r.getTimeline(version).savedBytes})
 			r.addSample(stageRound, duration)
 		}
 		r.version, r.publicationTime = view.Version, time.Now()
@@ -225,6 +224,8 @@ func (r *recorder) beginUpload(update *upload) {
 		r.restartPause()
 	}
 	r.pendingUploads[update] = time.Now()
+	events := r.getTimeline(update.round)
+	events.peakUploadCount = max(events.peakUploadCount, len(r.pendingUploads))
 }
 
 func (r *recorder) abandonUpload(update *upload) {
@@ -267,7 +268,7 @@ func (r *recorder) endUpload(update *upload, outcome protocol.Outcome, sentTime 
 	case protocol.OutcomeSaved:
 		r.counts[countSaved]++
 		if update.round > 1 {
-			r.savedBytes += int64(len(update.content))
+			r.addSavedBytes(update)
 		}
 		if events.savedCount++; events.savedCount == events.quorumCount {
 			r.recordClose(update.round)
@@ -276,6 +277,21 @@ func (r *recorder) endUpload(update *upload, outcome protocol.Outcome, sentTime 
 		r.counts[countStale]++
 		r.recordClose(update.round)
 	}
+}
+
+// addSavedBytes requires r.mutex. A receipt can arrive after the version.
+func (r *recorder) addSavedBytes(update *upload) {
+	size := int64(len(update.content))
+	r.savedBytes += size
+	if index, found := r.findRound(update.round); found {
+		r.rounds[index].SavedBytes += size
+	} else {
+		r.getTimeline(update.round).savedBytes += size
+	}
+}
+
+func (r *recorder) findRound(version uint32) (index int, found bool) {
+	return slices.BinarySearchFunc(r.rounds, version, func(round Round, version uint32) int { return cmp.Compare(round.Version, version) })
 }
 
 func (r *recorder) recordDownload(version uint32, duration time.Duration, isApplied bool) {

@@ -33,7 +33,41 @@ type Report struct {
 
 	Counts     map[string]int          `json:"counts"`
 	Stages     map[string]Distribution `json:"stages"`
+	LastRounds []Round                 `json:"last_rounds,omitempty"`
 	Violations []history.Violation     `json:"violations,omitempty"`
+}
+
+const reportedRoundCount = 50
+
+// Round is the time from one version to the next, and the bytes of this generator's members in that version.
+type Round struct {
+	Version    uint32  `json:"version"`
+	Seconds    float64 `json:"seconds"`
+	SavedBytes int64   `json:"saved_bytes"`
+}
+
+// RoundSummary holds the distribution of the rounds' seconds, and their throughput.
+type RoundSummary struct {
+	Distribution
+	SavedBytesPerSecond float64
+}
+
+// SummarizeRounds returns zeros for no rounds.
+func SummarizeRounds(rounds []Round) RoundSummary {
+	var samples []float32
+	var seconds, savedBytes float64
+	for _, round := range rounds {
+		samples, seconds, savedBytes = append(samples, float32(round.Seconds)), seconds+round.Seconds, savedBytes+float64(round.SavedBytes)
+	}
+	return RoundSummary{summarizeSamples(samples), ComputeRatio(savedBytes, seconds)}
+}
+
+// ComputeRatio returns the rounded quotient, or 0 if divisor is 0.
+func ComputeRatio(dividend, divisor float64) float64 {
+	if divisor == 0 {
+		return 0
+	}
+	return roundFigure(dividend / divisor)
 }
 
 // Distribution summarizes durations in seconds. Percentiles are by nearest rank.
@@ -84,10 +118,9 @@ func (w *Workload) BuildReport() Report {
 	if speed := w.config.Links.Minimum * bytesPerMegabit; speed > 0 {
 		report.SlowestTransferSeconds = (float64(r.maximumUploadSize) + deltaSizes.Max) / speed
 	}
-	if r.publishedBytes > 0 {
-		report.UnsavedUploadShare = roundFigure(1 - float64(r.savedBytes)/float64(r.uploadedBytes))
-		report.SavedBytesPerSecond = int64(float64(r.publishedBytes) / r.publicationTime.Sub(r.firstPublicationTime).Seconds())
-	}
+	report.UnsavedUploadShare = ComputeRatio(float64(r.uploadedBytes-r.savedBytes), float64(r.uploadedBytes))
+	rounds := SummarizeRounds(r.rounds)
+	report.SavedBytesPerSecond, report.LastRounds = int64(rounds.SavedBytesPerSecond), slices.Clone(r.rounds[max(0, len(r.rounds)-reportedRoundCount):])
 	var trainingFractions []float32
 	for _, m := range w.members {
 		if !m.isDelaying {
@@ -98,9 +131,7 @@ func (w *Workload) BuildReport() Report {
 	if !r.endTime.IsZero() {
 		report.TrainingFractionMedian, report.TrainingFractionMin = summarizeSamples(trainingFractions).Median, roundFigure(float64(slices.Min(trainingFractions)))
 		report.RoundToTargetMax, report.VersionIntervalSeconds = roundFigure(r.maximumRoundRatio), report.Stages[stageRound].Median
-		if rounds := report.Stages[stageRound]; rounds.Median > 0 {
-			report.LongestRoundToMedian = roundFigure(rounds.Max / rounds.Median)
-		}
+		report.LongestRoundToMedian = ComputeRatio(rounds.Max, rounds.Median)
 	}
 	return report
 }

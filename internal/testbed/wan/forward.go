@@ -19,17 +19,17 @@ const (
 	ethernetOverhead = 38
 )
 
-// bottleneck is a drop-tail queue in front of one direction of a link. It stores only the time at which it will be empty.
-type bottleneck struct{ emptyTime atomic.Int64 }
+// bottleneck is a drop-tail queue in front of one direction of a link. It holds no packets, only the time at which it will be empty.
+type bottleneck struct{ emptyTime, byteCount atomic.Int64 }
 
 // enqueuePacket returns the time at which the link of host has transmitted content, or false if the buffer is full.
 func (b *bottleneck) enqueuePacket(host *Host, content packet, arrivalTime time.Duration) (time.Duration, bool) {
 	mbit, size := host.link.Load().Mbit, content.getPayloadSize()
-	if mbit == 0 {
-		return arrivalTime, true
-	}
 	if host.isServer {
 		size += content.countSegments() * (content.getHeaderSize() - deviceHeaderSize + ethernetOverhead)
+	}
+	if b.byteCount.Add(int64(size)); mbit == 0 {
+		return arrivalTime, true
 	}
 	nanosecondsPerByte := 8000 / mbit
 	for {

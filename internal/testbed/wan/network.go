@@ -148,6 +148,16 @@ func (n *Network) GetHost(address netip.Addr) *Host {
 	return host
 }
 
+// ListMembers returns the simulated members and the agents.
+func (n *Network) ListMembers() (members []*Host) {
+	for _, value := range n.hosts.Range {
+		if host := value.(*Host); !host.isServer && host != n.local {
+			members = append(members, host)
+		}
+	}
+	return members
+}
+
 // SetFilter applies filter to every later packet.
 func (n *Network) SetFilter(filter Filter) { n.filter.Store(&filter) }
 
@@ -171,6 +181,11 @@ func (h *Host) GetLink() Link { return *h.link.Load() }
 
 // SetLink applies to every later packet.
 func (h *Host) SetLink(link Link) { h.link.Store(&link) }
+
+// GetByteCounts returns the bytes that were offered to the link, as its limit counts them.
+func (h *Host) GetByteCounts() (received, sent int64) {
+	return h.ingress.byteCount.Load(), h.egress.byteCount.Load()
+}
 
 // Dial opens a connection of a member. It has the signature of net.Dialer.DialContext.
 func (h *Host) Dial(ctx context.Context, network, address string) (net.Conn, error) {
