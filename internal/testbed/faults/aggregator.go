@@ -31,7 +31,7 @@ func (b *Testbed) ServeWrongSums(target *Target) (answered <-chan struct{}, heal
 	restart, logger := KillTargets(target), slog.New(slog.DiscardHandler)
 	httpClient := client.NewHTTPClient(credentials.GetClientTLS(), client.TransportOptions{DialContext: b.Network.GetDialer(target.Name)})
 	server := aggregator.NewServer(aggregator.ServerConfig{
-		Address: target.Node.Address, Coordinators: b.Cluster.Operator.Client.GetCoordinators(), Client: httpClient, Logger: logger,
+		Address: target.Node.Address, Coordinators: b.Cluster.Operator.Client.GetCoordinators(), Client: httpClient, PeerClient: httpClient, Logger: logger,
 	})
 	answeredContext, reportAnswer := context.WithCancel(context.Background())
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
