@@ -57,6 +57,7 @@ func ReadVersion(directory string) (Version, error) {
 		}
 	}
 	specification.CoordinateMap = protocol.BlobReference{Digest: digest.ComputeSHA256(content), Size: int64(len(content))}
+	specification.CoordinateMapHead = describeHead(content)
 	return Version{Specification: specification, Values: values, CoordinateMap: content}, nil
 }
 
@@ -128,6 +129,15 @@ type mapEntry struct {
 	values []float32
 }
 
+// getBytes returns the content of a U8 entry.
+func (e mapEntry) getBytes() []byte {
+	content := make([]byte, len(e.values))
+	for index, value := range e.values {
+		content[index] = byte(value)
+	}
+	return content
+}
+
 // parseCoordinateMap returns the maps in the safetensors file content, by index in tensors.
 func parseCoordinateMap(content []byte, tensors []protocol.Tensor) (map[int]*tensorMap, error) {
 	stored, values, err := decodeTensors(bytes.NewReader(content), int64(len(content)))
@@ -163,6 +173,12 @@ func parseCoordinateMap(content []byte, tensors []protocol.Tensor) (map[int]*ten
 		if tensorMaps[index], err = newTensorMap(tensor, found[0], found[1:]); err != nil {
 			return nil, fmt.Errorf("tensor %q with shape %v: %w", tensor.Name, tensor.Shape, err)
 		}
+		if entry, exists := entries[preconditionerPrefix+tensor.Name+factorsSuffix]; exists {
+			if _, err := decodeFactors(entry.getBytes(), tensorMaps[index].rowLength); err != nil {
+				return nil, fmt.Errorf("decode the preconditioner of tensor %q: %w", tensor.Name, err)
+			}
+			delete(entries, preconditionerPrefix+tensor.Name+factorsSuffix)
+		}
 	}
 	if len(entries) > 0 {
 		return nil, fmt.Errorf("entry %q belongs to no tensor of the adapter; the map was calibrated for another adapter", slices.Min(slices.Collect(maps.Keys(entries))))
@@ -180,10 +196,7 @@ func newTensorMap(tensor protocol.Tensor, diagonal mapEntry, lowRankTerm []mapEn
 	case slices.Contains(diagonal.values, 0):
 		return nil, fmt.Errorf("the map is not invertible: diagonal[%d] is 0", slices.Index(diagonal.values, 0))
 	case len(lowRankTerm) == 1:
-		result.factors = make([]byte, len(lowRankTerm[0].values))
-		for index, value := range lowRankTerm[0].values {
-			result.factors[index] = byte(value)
-		}
+		result.factors = lowRankTerm[0].getBytes()
 		return result, nil
 	}
 	vectors, coefficients := lowRankTerm[0], lowRankTerm[1]

@@ -7,12 +7,18 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
 
 	"gonum.org/v1/gonum/mat"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 )
 
 const (
 	factorsSuffix = ".factors"
+	// preconditionerPrefix begins the names of the factors that only a trainer reads.
+	preconditionerPrefix = "preconditioner."
 	// factorStep over the square root of the row length is the value of one level of a factor.
 	factorStep = 2
 )
@@ -44,6 +50,21 @@ func (m tensorMap) expandFactors() (*tensorMap, error) {
 		m.coefficients = append(m.coefficients, float32(-1/(root*(1+root))))
 	}
 	return &m, nil
+}
+
+// describeHead returns the part of a valid map file that has all but the preconditioner, or zero if that is the whole file.
+func describeHead(content []byte) protocol.BlobReference {
+	entries, dataOffset, _ := decodeHeader(bytes.NewReader(content), int64(len(content)))
+	size := dataOffset
+	for name, entry := range entries {
+		if !strings.HasPrefix(name, preconditionerPrefix) {
+			size = max(size, dataOffset+entry.Offsets[1])
+		}
+	}
+	if size == int64(len(content)) {
+		return protocol.BlobReference{}
+	}
+	return protocol.BlobReference{Digest: digest.ComputeSHA256(content[:size]), Size: size}
 }
 
 func decodeFactors(compressed []byte, rowLength int) (*mat.Dense, error) {

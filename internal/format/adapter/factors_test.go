@@ -7,11 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
 )
 
-func createFactoredDirectory(t *testing.T, levels ...int8) string {
+func compressLevels(t *testing.T, levels ...int8) mapEntry {
 	t.Helper()
 	var compressed bytes.Buffer
 	writer := zlib.NewWriter(&compressed)
@@ -20,9 +21,14 @@ func createFactoredDirectory(t *testing.T, levels ...int8) string {
 		require.NoError(t, err)
 	}
 	require.NoError(t, writer.Close())
+	return mapEntry{[]int{compressed.Len()}, appendValues(nil, "U8", compressed.Bytes())}
+}
+
+func createFactoredDirectory(t *testing.T, levels ...int8) string {
+	t.Helper()
 	return createMappedDirectory(t, map[string]mapEntry{"lora_A": {[]int{2, 4}, []float32{2, -2, 0, 0, 2, 2, 4, 6}}}, map[string]mapEntry{
 		"lora_A.diagonal": {[]int{4}, []float32{2, 2, 2, 2}},
-		"lora_A.factors":  {[]int{compressed.Len()}, appendValues(nil, "U8", compressed.Bytes())},
+		"lora_A.factors":  compressLevels(t, levels...),
 	})
 }
 
@@ -32,6 +38,7 @@ func TestFactorsShrinkOnlyTheirOwnDirections(t *testing.T) {
 	require.NoError(t, err)
 	require.InDeltaSlice(t, []float32{3, -3, 0, 0, 1, 1, 2, 3}, version.Values, 1e-6)
 	require.Equal(t, protocol.FactoredSpecificationFormatVersion, version.Specification.FormatVersion)
+	require.Zero(t, version.Specification.CoordinateMapHead)
 
 	directory := t.TempDir()
 	require.NoError(t, WriteVersion(durable.WriteWithDirectory, directory, version))
@@ -45,4 +52,23 @@ func TestFactorsOfAnotherSizeAreRefused(t *testing.T) {
 		_, err := ReadVersion(createFactoredDirectory(t, make([]int8, levelCount)...))
 		require.ErrorContains(t, err, "expected 1 to 4 rows of 4")
 	}
+}
+
+func TestPreconditionerFollowsTheHeadAndLeavesTheValuesUnchanged(t *testing.T) {
+	version, err := ReadVersion(createPreconditionedDirectory(t, compressLevels(t, 0, 0, 5, 5)))
+	require.NoError(t, err)
+	require.InDeltaSlice(t, []float32{3, -3, 0, 0}, version.Values, 1e-6)
+	head := version.CoordinateMap[:len(version.CoordinateMap)-len(compressLevels(t, 0, 0, 5, 5).values)]
+	require.Equal(t, protocol.BlobReference{Digest: digest.ComputeSHA256(head), Size: int64(len(head))}, version.Specification.CoordinateMapHead)
+
+	_, err = ReadVersion(createPreconditionedDirectory(t, compressLevels(t, 1, 2, 3)))
+	require.ErrorContains(t, err, `preconditioner of tensor "lora_A": read 3 levels`)
+}
+
+func createPreconditionedDirectory(t *testing.T, preconditioner mapEntry) string {
+	t.Helper()
+	return createMappedDirectory(t, map[string]mapEntry{"lora_A": {[]int{1, 4}, []float32{1, -1, 0, 0}}}, map[string]mapEntry{
+		"lora_A.diagonal": {[]int{4}, []float32{1, 1, 1, 1}}, "lora_A.factors": compressLevels(t, 2, -2, 0, 0),
+		"preconditioner.lora_A.factors": preconditioner,
+	})
 }

@@ -33,6 +33,8 @@ type Specification struct {
 	Trainer json.RawMessage `json:"trainer,omitempty"`
 	// CoordinateMap is the safetensors file with the linear map from the run's vector to the PEFT adapter.
 	CoordinateMap BlobReference `json:"coordinate_map,omitzero"`
+	// CoordinateMapHead is the part of that file before its preconditioner. It is zero if there is none.
+	CoordinateMapHead BlobReference `json:"coordinate_map_head,omitzero"`
 }
 
 // HasCoordinateMap reports whether the run's vector differs from the PEFT adapter's values.
