@@ -82,6 +82,19 @@ def test_16_bit_checkpoint_with_checkpointing_and_a_map_has_the_stock_gradients(
         check_gradients(LanguageModelTrainer(model, batch_size=2), reference, tolerance)
 
 
+@pytest.mark.parametrize(("config_class", "is_fused"), [("LlamaConfig", True), ("GemmaConfig", False)])
+def test_only_plain_rms_normalizations_are_fused_and_keep_the_stock_gradients(config_class, is_fused):
+    base_model = transformers.AutoModelForCausalLM.from_config(getattr(transformers, config_class)(**SIZES))
+    for name, parameter in base_model.named_parameters():
+        parameter.data += torch.rand_like(parameter) if "norm" in name else 0
+    reference = get_peft_model(base_model, LoraConfig(target_modules="all-linear", init_lora_weights=False)).eval()
+    model = copy.deepcopy(reference)
+    prepare_model(model, DEVICE, torch.float32)
+    kernels.fuse_normalizations(model)
+    assert ("forward" in vars(model.get_base_model().model.norm)) == is_fused
+    check_gradients(LanguageModelTrainer(model), reference)
+
+
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 def test_cross_entropy_matches_pytorch_for_ignored_certain_and_improbable_targets(dtype):
     torch.manual_seed(0)
@@ -89,9 +102,9 @@ def test_cross_entropy_matches_pytorch_for_ignored_certain_and_improbable_target
     logits[0, targets[0]], logits[1, targets[1]], targets[2] = -400, -88, -100
     expected = 0.5 * torch.nn.functional.cross_entropy(logits.requires_grad_().float(), targets, reduction="sum")
     expected.backward()
-    gradient = torch.empty_like(logits)
-    torch.testing.assert_close(sum_cross_entropy(logits, targets, 0.5, gradient), expected)
-    torch.testing.assert_close(gradient, logits.grad, rtol=0.01, atol=0)
+    expected_gradient, logits.grad = logits.grad, None
+    torch.testing.assert_close(sum_cross_entropy(logits.clone(), targets, 0.5), expected)
+    torch.testing.assert_close(logits.grad, expected_gradient, rtol=0.01, atol=0)
 
 
 @pytest.mark.parametrize("key_head_count", [2, 6])

@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +13,7 @@ from torch.nn.utils import parametrize
 
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.map_factors import decompress_levels, expand_levels
+from sparsemerge.training.products import compute_product
 
 FILE_NAME = "coordinate_map.safetensors"
 PART_NAMES = ("diagonal", "vectors", "coefficients")
@@ -21,6 +22,17 @@ PART_NAMES = ("diagonal", "vectors", "coefficients")
 def is_output_factor(name: str) -> bool:
     """Returns whether the adapter tensor `name` is a LoRA B factor, whose map acts on its columns."""
     return "lora_B" in name or "lora_embedding_B" in name
+
+
+def multiply_rows(rows: torch.Tensor, vectors: torch.Tensor, coefficients: torch.Tensor) -> torch.Tensor:
+    """Returns x + (x @ vectors * coefficients) @ vectors.T for each row x, without gradients.
+
+    The first dimension of each argument indexes the maps. Each map is symmetric, so it also maps gradients.
+    """
+    if len(rows) == 1:
+        components = compute_product(rows[0], vectors[0].T).mul_(coefficients)
+        return compute_product(components, vectors[0]).add_(rows[0])[None]
+    return torch.baddbmm(rows, rows.bmm(vectors).mul_(coefficients[:, None]), vectors.mT)
 
 
 class TensorMap(torch.nn.Module):
@@ -58,7 +70,7 @@ class TensorMap(torch.nn.Module):
         rows = rows - (rows @ vectors * coefficients) @ torch.linalg.solve(inner, vectors.T)
         return (rows.T if self.maps_columns else rows).reshape(plain.shape).to(plain.dtype)
 
-    def forward(self, values: torch.Tensor, multiply_matrices: Callable[..., torch.Tensor] = torch.mm) -> torch.Tensor:
+    def forward(self, values: torch.Tensor) -> torch.Tensor:
         """Returns the plain tensor. Leading dimensions of `values` are preserved."""
         self.parts = [part.to(values.device) for part in self.parts]
         diagonal, vectors, coefficients = (part.to(values.dtype) for part in self.parts)
@@ -67,8 +79,7 @@ class TensorMap(torch.nn.Module):
         stack = values.reshape(-1, width, math.prod(self.shape[1:])).mT if self.maps_columns else values
         rows = stack.reshape(-1, width)
         with torch.autocast(values.device.type, enabled=False):
-            components = multiply_matrices(rows, vectors) * coefficients
-            plain = multiply_matrices(components, vectors.T).add_(rows) * diagonal
+            plain = torch.addmm(rows, rows @ vectors * coefficients, vectors.T) * diagonal
         return (plain.view(stack.shape).mT.contiguous() if self.maps_columns else plain).reshape(values.shape)
 
 

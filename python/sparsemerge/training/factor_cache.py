@@ -2,18 +2,15 @@
 
 import collections
 import contextlib
-import copy
 from collections.abc import Iterator
 from typing import Any
 
 import torch
-from torch.nn.utils import parametrize
 
-from sparsemerge.training.coordinate_map import TensorMap
-from sparsemerge.training.products import ConstantProduct
+from sparsemerge.training.coordinate_map import TensorMap, multiply_rows
 
-# The elements of the tensors and maps in one batch, which copies them. On a CPU that pays only for very small ones.
-GPU_BATCH_SIZE, CPU_BATCH_SIZE = 2**26, 2**16
+# The values in one batch. On a CPU, only very small tensors gain more from a batch than from oneDNN's products.
+GPU_BATCH_SIZE, CPU_BATCH_SIZE = 2**24, 2**13
 
 
 def get_factor(module: Any) -> torch.Tensor:
@@ -22,61 +19,80 @@ def get_factor(module: Any) -> torch.Tensor:
     return module.weight if factor is None else factor
 
 
-@contextlib.contextmanager
-def cache_factors(modules: list[Any], dtype: torch.dtype) -> Iterator[None]:
-    """Makes get_factor return leaf tensors of `dtype`, and passes their gradients on to the parameters on exit."""
-    batches = [(batch, _compute_factors(batch).to(dtype)) for batch in _split_batches(modules)]
-    try:
-        for batch, factors in batches:
-            for module, factor in zip(batch, factors.detach(), strict=True):
-                vars(module)["cached_factor"] = factor.detach().requires_grad_()
-        yield
-        while batches:
-            batch, factors = batches.pop()
-            leaves = [vars(module).pop("cached_factor") for module in batch]
-            if factors.requires_grad:
-                factors.backward(
-                    torch.stack([torch.zeros_like(leaf) if leaf.grad is None else leaf.grad for leaf in leaves])
-                )
-    finally:
-        for module in modules:
-            vars(module).pop("cached_factor", None)
+class FactorCache:
+    """The plain weights of `lora_A` and `lora_B` modules, with or without an attached coordinate map."""
+
+    def __init__(self, modules: list[Any]) -> None:
+        self._modules = modules
+        self._parametrizations: list[object] | None = None
+        self._batches: list[_Batch] = []
+
+    @contextlib.contextmanager
+    def cache_factors(self, dtype: torch.dtype) -> Iterator[None]:
+        """Makes get_factor return leaf tensors of `dtype`, and adds their gradients to the parameters' on exit."""
+        parametrizations = [module._modules.get("parametrizations") for module in self._modules]
+        if parametrizations != self._parametrizations:
+            self._parametrizations, self._batches = parametrizations, list(_create_batches(self._modules))
+        try:
+            for batch in self._batches:
+                batch.store_factors(dtype)
+            yield
+            for batch in self._batches if torch.is_grad_enabled() else ():
+                batch.add_gradients()
+        finally:
+            for module in self._modules:
+                vars(module).pop("cached_factor", None)
 
 
-def _get_tensor_map(module: Any) -> TensorMap | None:
-    """Returns the map of the module's weight, if that is its only parametrization."""
-    items = list(module.parametrizations.weight) if parametrize.is_parametrized(module, "weight") else []
-    return items[0] if len(items) == 1 and isinstance(items[0], TensorMap) else None
+class _Batch:
+    """Modules whose weights have one shape, and whose maps have one shape."""
+
+    def __init__(self, entries: list[tuple[Any, torch.Tensor, Any]]) -> None:
+        self._modules, self._parameters, maps = zip(*entries, strict=True)
+        self._maps_columns, self._parts = False, []
+        if maps[0]:
+            self._maps_columns = maps[0].maps_columns
+            columns = zip(*(item.parts for item in maps), strict=True)
+            self._parts = [torch.stack(parts).to(self._parameters[0].device) for parts in columns]
+            for item, *parts in zip(maps, *self._parts, strict=True):
+                item.parts = parts  # Views, so that memory holds one copy of the map.
+
+    @torch.no_grad()
+    def store_factors(self, dtype: torch.dtype) -> None:
+        values = torch.stack(self._parameters)
+        if self._parts:
+            diagonal, vectors, coefficients = self._parts
+            rows = multiply_rows(self._transpose_columns(values).contiguous(), vectors, coefficients)
+            values = self._transpose_columns(rows.mul_(diagonal[:, None]))
+        for module, parameter, factor in zip(self._modules, self._parameters, values.to(dtype), strict=True):
+            vars(module)["cached_factor"] = factor.detach().requires_grad_(parameter.requires_grad)
+
+    @torch.no_grad()
+    def add_gradients(self) -> None:
+        leaves = [vars(module).pop("cached_factor") for module in self._modules]
+        gradients = [torch.zeros_like(leaf) if leaf.grad is None else leaf.grad for leaf in leaves]
+        rows = torch.stack([self._transpose_columns(item) for item in gradients]).to(self._parameters[0].dtype)
+        if self._parts:
+            diagonal, vectors, coefficients = self._parts
+            rows = multiply_rows(rows.mul_(diagonal[:, None]), vectors, coefficients)
+        for parameter, gradient in zip(self._parameters, self._transpose_columns(rows).contiguous(), strict=True):
+            if parameter.requires_grad:
+                parameter.grad = gradient if parameter.grad is None else parameter.grad + gradient
+
+    def _transpose_columns(self, values: torch.Tensor) -> torch.Tensor:
+        return values.mT if self._maps_columns else values
 
 
-def _split_batches(modules: list[Any]) -> Iterator[list[Any]]:
-    """Yields single modules, and lists of modules whose only parametrizations are maps of one shape."""
+def _create_batches(modules: list[Any]) -> Iterator[_Batch]:
+    """Omits a module with any other parametrization than a map, so that get_factor computes its weight."""
     groups = collections.defaultdict(list)
     for module in modules:
-        if item := _get_tensor_map(module):
-            groups[item.shape, item.parts[-1].shape, item.maps_columns].append(module)
-        else:
-            yield [module]
-    for group in groups.values():
-        entry = group[0].parametrizations.weight
-        limit = CPU_BATCH_SIZE if entry.original.is_cpu else GPU_BATCH_SIZE
-        count = max(1, limit // sum(tensor.numel() for tensor in (entry.original, *entry[0].parts)))
-        yield from (group[start : start + count] for start in range(0, len(group), count))
-
-
-def _compute_factors(batch: list[Any]) -> torch.Tensor:
-    if not (first_map := _get_tensor_map(batch[0])):
-        return batch[0].weight.unsqueeze(0)
-    entries = [module.parametrizations.weight for module in batch]
-    if len(batch) == 1:
-        return first_map(entries[0].original, ConstantProduct.apply).unsqueeze(0)
-    values, maps = torch.stack([entry.original for entry in entries]), [entry[0] for entry in entries]
-    for item in maps:
-        item.parts = [part.to(values.device) for part in item.parts]
-
-    def map_values(values: torch.Tensor, *parts: torch.Tensor) -> torch.Tensor:
-        tensor_map = copy.copy(first_map)
-        tensor_map.parts = list(parts)
-        return tensor_map(values)
-
-    return torch.vmap(map_values)(values, *map(torch.stack, zip(*(item.parts for item in maps), strict=True)))
+        if "parametrizations" not in module._modules:
+            groups[module.weight.shape, None, False].append((module, module.weight, None))
+        elif [type(item) for item in module.parametrizations.weight] == [TensorMap]:
+            weight, tensor_map = module.parametrizations.weight.original, module.parametrizations.weight[0]
+            key = weight.shape, len(tensor_map.parts[-1]), tensor_map.maps_columns
+            groups[key].append((module, weight, tensor_map))
+    for (shape, *_), group in groups.items():
+        count = max(1, (CPU_BATCH_SIZE if group[0][1].is_cpu else GPU_BATCH_SIZE) // shape.numel())
+        yield from (_Batch(group[start : start + count]) for start in range(0, len(group), count))

@@ -6,6 +6,7 @@ passes over the output. journal/trainer-throughput.md has the gain of each diffe
 
 import contextlib
 import functools
+import inspect
 from collections.abc import Iterator
 from typing import Any
 
@@ -45,13 +46,25 @@ def fuse_activations(model: torch.nn.Module) -> None:
             model.set_submodule(name, torch.nn.GELU("tanh"))
 
 
+@torch.no_grad()
+def fuse_normalizations(model: torch.nn.Module) -> None:
+    """Makes the RMS normalizations of a GPU model launch 2 kernels per step instead of 20. A CPU gains nothing.
+
+    Each architecture has its own class, so a module is recognized by its output.
+    """
+    for module in model.modules():
+        layer: Any = module
+        if type(layer).__name__.endswith("RMSNorm") and _is_plain_normalization(layer):
+            layer.forward = functools.partial(_apply_normalization, layer)
+
+
 @contextlib.contextmanager
 def use_reference_kernels(model: torch.nn.Module) -> Iterator[None]:
-    """Makes the model compute with PEFT's LoRA layers, PyTorch's linear function and unfused attention."""
+    """Makes the model compute with the libraries' own layers and unfused attention."""
     methods = {layer: layer.forward for layer in model.modules() if hasattr(layer.forward, "func")}
     try:
         for layer, method in methods.items():
-            if method.func is _apply_lora:
+            if method.func in (_apply_lora, _apply_normalization):
                 del layer.forward
             elif method.func is _apply_linear:
                 # The checkpoint keeps autograd from storing a float32 copy of each 16-bit weight.
@@ -99,22 +112,38 @@ def _is_frozen_linear(module: torch.nn.Module) -> bool:
     return type(module) in (torch.nn.Linear, Conv1D) and not any(item.requires_grad for item in module.parameters())
 
 
+def _is_plain_normalization(layer: Any) -> bool:
+    if [name for name, _ in layer.named_parameters()] != ["weight"] or not hasattr(layer, "variance_epsilon"):
+        return False
+    if layer.weight.dim() != 1 or len(inspect.signature(layer.forward).parameters) != 1:
+        return False
+    inputs = torch.linspace(-1, 3, len(layer.weight), device=layer.weight.device).to(layer.weight.dtype)[None, None]
+    expected, actual = layer(inputs), _apply_normalization(layer, inputs)
+    return expected.dtype == actual.dtype and torch.allclose(actual, expected, 2 * torch.finfo(actual.dtype).eps, 1e-5)
+
+
+def _apply_normalization(layer: Any, inputs: torch.Tensor) -> torch.Tensor:
+    if inputs.dtype != layer.weight.dtype:  # Such as a residual stream in float32.
+        return type(layer).forward(layer, inputs)
+    return torch.nn.functional.rms_norm(inputs, layer.weight.shape, layer.weight, layer.variance_epsilon)
+
+
 def _apply_lora(layer: Any, inputs: torch.Tensor) -> torch.Tensor:
     if layer.training or layer.disable_adapters or layer.merged:
         return type(layer).forward(layer, inputs)
-    (name,) = layer.active_adapters
-    down, up, scaling = factors = get_factor(layer.lora_A[name]), get_factor(layer.lora_B[name]), layer.scaling[name]
-    if getattr(layer.base_layer.forward, "func", None) is _apply_linear:
-        return _apply_linear(layer.base_layer, inputs, factors)
-    return layer.base_layer(inputs) + (inputs @ down.to(inputs.dtype).T * scaling) @ up.to(inputs.dtype).T
+    (name,), children = layer.active_adapters, layer._modules  # Module.__getattr__ is slow.
+    down, up = get_factor(children["lora_A"][name]), get_factor(children["lora_B"][name])
+    base_layer, scaling = children["base_layer"], layer.scaling[name]
+    if getattr(base_layer.forward, "func", None) is _apply_linear:
+        return _apply_linear(base_layer, inputs, (down, up, scaling))
+    return base_layer(inputs) + (inputs @ down.to(inputs.dtype).T * scaling) @ up.to(inputs.dtype).T
 
 
 def _apply_linear(layer: Any, inputs: torch.Tensor, factors: tuple[Any, Any, float] = (None, None, 1)) -> torch.Tensor:
     weights = vars(layer).get("packed_weights")
     if not weights or weights[0].dtype != inputs.dtype:  # The precision check runs a 16-bit model in float32.
-        weights = _get_weight(layer), _get_weight(layer).T
-    outputs = _FrozenLinear.apply(inputs.reshape(-1, inputs.shape[-1]), *weights, layer.bias, *factors)
-    return outputs.view(*inputs.shape[:-1], outputs.shape[-1])
+        weights = (weight := _get_weight(layer)), weight.T
+    return _FrozenLinear.apply(inputs, *weights, layer.bias, *factors)
 
 
 def _apply_reference_linear(layer: Any, inputs: torch.Tensor) -> torch.Tensor:
@@ -128,31 +157,32 @@ class _FrozenLinear(torch.autograd.Function):
     def forward(
         context: Any, inputs: Any, weight: Any, transpose: Any, bias: Any, down: Any, up: Any, scaling: float
     ) -> torch.Tensor:
-        context.transpose = transpose
-        outputs = compute_product(inputs, weight)
+        # Reshaping here needs no autograd nodes. A view as the result would forbid in-place operations on it.
+        context.transpose, context.shape, rows = transpose, inputs.shape, inputs.reshape(-1, inputs.shape[-1])
+        outputs = compute_product(rows, weight)
         if bias is not None:
             outputs += bias
-        if down is None:
-            return outputs
-        hidden = compute_product(inputs, down)
-        if scaling != 1:
-            hidden *= scaling
-        context.scaling = scaling
-        context.save_for_backward(inputs, hidden, down, up)
-        return compute_product(hidden, up, outputs)
+        if down is not None:
+            hidden = compute_product(rows, down)
+            if scaling != 1:
+                hidden *= scaling
+            context.scaling = scaling
+            context.save_for_backward(rows, hidden, down, up)
+            outputs = compute_product(hidden, up, outputs)
+        return torch.ops.aten._unsafe_view.default(outputs, (*inputs.shape[:-1], outputs.shape[1]))
 
     @staticmethod
     def backward(context: Any, gradient: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
-        gradient = gradient.contiguous()
-        input_gradient = compute_product(gradient, context.transpose) if context.needs_input_grad[0] else None
-        if not (lora_tensors := context.saved_tensors):
-            return input_gradient, None, None, None, None, None, None
-        inputs, hidden, down, up = lora_tensors
-        hidden_gradient = compute_product(gradient, up.T)
-        if context.scaling != 1:
-            hidden_gradient *= context.scaling
-        if input_gradient is not None:
-            input_gradient = compute_product(hidden_gradient, down.T, input_gradient)
-        down_gradient = compute_product(hidden_gradient.T, inputs.T)
-        up_gradient = compute_product(hidden.T, gradient.T).T
+        gradient, down_gradient, up_gradient = gradient.reshape(-1, gradient.shape[-1]).contiguous(), None, None
+        row_gradient = compute_product(gradient, context.transpose) if context.needs_input_grad[0] else None
+        if lora_tensors := context.saved_tensors:
+            rows, hidden, down, up = lora_tensors
+            hidden_gradient = compute_product(gradient, up.T)
+            if context.scaling != 1:
+                hidden_gradient *= context.scaling
+            if row_gradient is not None:
+                compute_product(hidden_gradient, down.T, row_gradient)
+            down_gradient = compute_product(hidden_gradient.T, rows.T)
+            up_gradient = compute_product(hidden.T, gradient.T).T
+        input_gradient = None if row_gradient is None else row_gradient.view(context.shape)
         return input_gradient, None, None, None, down_gradient, up_gradient, None

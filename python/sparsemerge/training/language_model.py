@@ -17,10 +17,16 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.training import processes
 from sparsemerge.training.cross_entropy import sum_cross_entropy
 from sparsemerge.training.examples import Example, collate_examples, encode_public_text
-from sparsemerge.training.factor_cache import cache_factors
+from sparsemerge.training.factor_cache import FactorCache
 from sparsemerge.training.gradient_check import check_gradient_error
 from sparsemerge.training.hardware import choose_device, configure_allocator, limit_threads
-from sparsemerge.training.kernels import fuse_activations, fuse_linear_layers, list_fused_factors, use_reference_kernels
+from sparsemerge.training.kernels import (
+    fuse_activations,
+    fuse_linear_layers,
+    fuse_normalizations,
+    list_fused_factors,
+    use_reference_kernels,
+)
 from sparsemerge.training.memory import enable_checkpointing, fit_passes
 from sparsemerge.training.models import check_sequence_length, list_blocks, load_model, load_tokenizer
 from sparsemerge.training.precision import choose_dtype
@@ -69,7 +75,7 @@ class LanguageModelTrainer:
         self.device = self.parameters[0].device
         self.optimizer = torch.optim.AdamW(self.parameters, betas=ROUND_ADAM_BETAS, weight_decay=0, fused=True)
         self.uses_fast_kernels = True
-        self._factor_modules = list_fused_factors(model)
+        self._factor_cache = FactorCache(list_fused_factors(model))
         self._dtype = model.get_input_embeddings().weight.dtype
         self._position_limit = getattr(model.config.get_text_config(), "max_position_embeddings", None)
 
@@ -93,7 +99,7 @@ class LanguageModelTrainer:
         passes = list(self._iterate_passes(examples))
         total = torch.zeros((), device=self.device)
         dtype = self._dtype if len(passes) <= MAXIMUM_16_BIT_SUMMANDS else torch.float32
-        with self._select_kernels(), cache_factors(self._factor_modules if self.uses_fast_kernels else [], dtype):
+        with self._select_kernels(dtype):
             for inputs, targets in passes:
                 total += self._run_pass(inputs, targets, scale)
         return total
@@ -105,7 +111,7 @@ class LanguageModelTrainer:
         """
         tokens = encode_public_text(tokenizer, min(sequence_length, GRADIENT_CHECK_TOKEN_COUNT))[0].tolist()
         # While lora_B is 0, so is the gradient of lora_A. Their norms differ, so they are compared separately.
-        is_zero = torch.tensor([not parameter.any() for parameter in self.parameters])
+        is_zero = torch.stack([parameter.any() for parameter in self.parameters]).logical_not().cpu()
         zero_parameters = list(itertools.compress(self.parameters, is_zero))
         for parameter in zero_parameters:
             parameter.data.normal_(std=1e-6)
@@ -117,7 +123,7 @@ class LanguageModelTrainer:
         for parameter in zero_parameters:
             parameter.data.zero_()
         pairs = zip(*gradients, strict=True)
-        norms = torch.tensor([[(actual - expected).norm(), expected.norm()] for expected, actual in pairs])
+        norms = torch.stack([torch.stack([actual.dist(expected), expected.norm()]) for expected, actual in pairs]).cpu()
         differences, sizes = torch.stack([norms[is_zero].norm(dim=0), norms[~is_zero].norm(dim=0)], 1)
         error = (differences / sizes.clamp(min=torch.finfo().tiny)).max().item()
         self.uses_fast_kernels = check_gradient_error(error, self._dtype)
@@ -126,12 +132,12 @@ class LanguageModelTrainer:
     @torch.no_grad()
     def compute_mean_loss(self, examples: Sequence[Example]) -> float:
         """Returns the mean loss over the examples of all processes."""
-        with self._select_kernels(), parametrize.cached():
-            total = sum(self._run_pass(*tensors, 1).item() for tensors in self._iterate_passes(examples))
+        with self._select_kernels(self._dtype), parametrize.cached():
+            total = float(sum(self._run_pass(*tensors, 1).double() for tensors in self._iterate_passes(examples)))
         return processes.sum_number(total) / processes.sum_number(sum(item.count_targets() for item in examples))
 
-    def _select_kernels(self) -> contextlib.AbstractContextManager[None]:
-        return contextlib.nullcontext() if self.uses_fast_kernels else use_reference_kernels(self.model)
+    def _select_kernels(self, dtype: torch.dtype) -> contextlib.AbstractContextManager[None]:
+        return self._factor_cache.cache_factors(dtype) if self.uses_fast_kernels else use_reference_kernels(self.model)
 
     def _iterate_passes(self, examples: Sequence[Example]) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
         """Yields the inputs and targets of each forward pass. Examples of similar length share one."""
@@ -149,12 +155,7 @@ class LanguageModelTrainer:
         """Returns `scale` times the summed loss, and adds its gradients unless they are disabled."""
         # A blocking copy would wait until the GPU has finished the previous pass.
         inputs, targets = (tensor.to(self.device, non_blocking=True) for tensor in (inputs, targets))
-        logits = self.model(input_ids=inputs).logits.flatten(0, 1)
-        gradient = torch.empty_like(logits) if torch.is_grad_enabled() else None
-        loss = sum_cross_entropy(logits, targets.flatten(), scale, gradient)
-        if gradient is not None:
-            logits.backward(gradient)
-        return loss
+        return sum_cross_entropy(self.model(input_ids=inputs).logits.flatten(0, 1), targets.flatten(), scale)
 
 
 def load_trainer(
@@ -183,6 +184,8 @@ def load_trainer(
     else:
         prepare_model(model, device, dtype)
     fuse_activations(model)
+    if device.type != "cpu":
+        fuse_normalizations(model)
     if options.gradient_checkpointing:
         if not (blocks := list_blocks(model)):
             raise SparsemergeError(f"{model.config.model_type} models do not support --gradient-checkpointing")
