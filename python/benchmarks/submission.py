@@ -14,7 +14,7 @@ import torch
 from peft import LoraConfig, get_peft_model
 
 from sparsemerge.agent.tensor_files import write_tensors
-from sparsemerge.training.delta_levels import measure_change, take_levels
+from sparsemerge.training.adapter_change import AdapterChange
 from sparsemerge.training.layout import AdapterLayout
 
 WIDTH, RANK, REPETITION_COUNT = 4096, 64, 5
@@ -33,21 +33,20 @@ def main() -> None:
     """Prints the median and the range of each stage, in seconds."""
     layout = create_layout(int(sys.argv[1]))
     values, copy = torch.rand(layout.parameter_count), torch.zeros(layout.parameter_count)
+    change = AdapterChange(layout.tensors)
     with tempfile.TemporaryDirectory(dir=sys.argv[2] if len(sys.argv) > 2 else None) as directory:
         result_path = Path(directory, "result")
         stages: dict[str, Callable[[], object]] = {
             "one copy": lambda: copy.copy_(values),
-            "move to a start point": lambda: layout.rebase_changes(values, copy),
-            "write the delta": lambda: write_tensors(
-                result_path, take_levels(layout, values, measure_change(layout, values))
-            ),
+            "move to a start point": lambda: change.rebase_change(values),
+            "write the delta": lambda: write_tensors(result_path, change.take_levels(change.measure_level())),
         }
         print(f"{layout.parameter_count} parameters, {torch.get_num_threads()} threads")
         for name, run_stage in stages.items():
             durations = []
             for _ in range(REPETITION_COUNT):
                 result_path.unlink(missing_ok=True)
-                values.uniform_()
+                layout.load_values(values.uniform_())
                 start_time = time.perf_counter()
                 run_stage()
                 durations.append(time.perf_counter() - start_time)

@@ -4,6 +4,7 @@ import argparse
 import fcntl
 import json
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
@@ -68,6 +69,16 @@ def test_stop_signal_does_not_wait_for_a_blocked_check(arguments, monkeypatch):
         interrupt_trainer()
     assert is_blocked.is_set()
     is_released.set()
+
+
+def test_check_in_another_thread_finds_a_change_and_leaves_it_to_the_trainer(arguments):
+    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor, ThreadPoolExecutor() as threads:
+        assert not threads.submit(monitor.find_change).result()
+        (arguments.data / "lease.txt").unlink()
+        assert threads.submit(monitor.find_change).result()
+        with pytest.raises(ContractWithdrawnError):
+            monitor.check_contracts()
+        assert threads.submit(monitor.find_change).result()  # The scan has stopped the monitor.
 
 
 def list_texts(corpus):

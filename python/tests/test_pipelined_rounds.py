@@ -5,6 +5,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import numpy
 import pytest
@@ -15,7 +16,8 @@ from tiny_models import create_model
 
 import sparsemerge
 from sparsemerge.agent.client import AgentClient
-from sparsemerge.training.delta_levels import measure_change, take_levels
+from sparsemerge.errors import ContractWithdrawnError
+from sparsemerge.training.adapter_change import AdapterChange
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.version_evaluation import choose_stride
 
@@ -146,15 +148,40 @@ def test_discarded_delta_also_drops_the_training_after_it(consortium, base_direc
     assert min(delta.min() for _, delta in deltas) > -0.1
 
 
+def test_training_continues_during_the_check_of_the_contracts_and_a_change_withholds_the_delta(
+    consortium, base_directory, deltas
+):
+    def find_change():
+        step_count = len(steps)
+        wait_until(lambda: len(steps) > step_count, "a step follows the submission")
+        return True
+
+    def train_model():
+        for current_round in member.iterate_rounds(model, monitor=monitor):
+            for index in current_round.iterate_steps():
+                get_output_factor(model).data += STEP_CHANGE
+                steps.append(index)
+                time.sleep(0.02)
+
+    model, steps = create_model(base_directory), []
+    monitor = mock.Mock(find_change=find_change, **{"check_contracts.side_effect": [None, ContractWithdrawnError]})
+    with (
+        sparsemerge.Member(start_run(consortium, model, base_directory, rounds=9, **SETTINGS)) as member,
+        pytest.raises(ContractWithdrawnError),
+    ):
+        train_model()
+    assert len(deltas) == 1  # The first change withdrew nothing.
+
+
 def test_levels_lose_nothing_over_several_submissions(base_directory):
     layout = AdapterLayout(create_model(base_directory))
-    initial, reference, submitted = layout.get_values(), layout.get_values(), 0
+    initial, unsubmitted, submitted = layout.get_values(), AdapterChange(layout.tensors), 0
     for outlier in (0, 1, 0):
         change = 1e-3 * torch.randn(layout.parameter_count)
         change[7] += outlier
         layout.load_values(layout.get_values() + change)
-        level_value = measure_change(layout, reference)
-        submitted += level_value * torch.cat([part.flatten() for part in take_levels(layout, reference, level_value)])
+        level_value = unsubmitted.measure_level()
+        submitted += level_value * torch.cat(unsubmitted.take_levels(level_value))
         torch.testing.assert_close(submitted, layout.get_values() - initial, rtol=0, atol=0.501 * level_value)
 
 
@@ -163,6 +190,7 @@ def test_evaluation_takes_a_small_share_of_a_long_run():
     assert versions[:10] == [0, 1, 2, 3, 4, 5, 6, 7, 8, 12]
     assert 0.01 < len(versions) / (15 * 2000) < 0.02
     assert choose_stride(1999, 0.1, 15) == 1
+    assert choose_stride(1999, 0.15, 4) == 2
     assert choose_stride(1, 60, 15) == 64
 
 

@@ -116,7 +116,7 @@ class CorpusMonitor:
     ) -> None:
         self._arguments = arguments
         self._corpus = corpus
-        self._checker = checker
+        self._checker, self._checker_mutex = checker, threading.Lock()
         self._exclusions = exclusions
         self._redaction_revision = redaction_revision
         self._listed_directories = set[object]()
@@ -139,9 +139,21 @@ class CorpusMonitor:
         self._thread = None
         self._stop_request.clear()
 
+    def find_change(self) -> bool:
+        """Checks every file, in any thread. Returns whether check_contracts may have anything to do."""
+        thread = self._thread
+        try:
+            with self._checker_mutex, _create_temporary_hold(self._arguments.directory) as hold:
+                is_changed, _ = self._run_check(self._checker, hold)
+        except Exception:  # check_contracts raises it again if it lasts.
+            return True
+        # A scan ends a check early, and replaces the thread.
+        is_monitored = thread and not self._stop_request.is_set() and thread.is_alive()
+        return is_changed or not is_monitored or not self._unread_files.empty()
+
     def check_contracts(self) -> None:
         """Checks every file and scans again after a change. Raises ContractWithdrawnError if a contract is gone."""
-        with _create_temporary_hold(self._arguments.directory) as hold:
+        with self._checker_mutex, _create_temporary_hold(self._arguments.directory) as hold:
             is_changed, _ = self._run_check(self._checker, hold)
             # The thread does not read these, because it would hold all updates beside a busy excluded directory.
             files = [self._unread_files.get() for _ in range(self._unread_files.qsize())]

@@ -1,6 +1,5 @@
 """Runs the local steps of several members in one worker, with the trainer's RateController around each step."""
 
-import copy
 import dataclasses
 from collections.abc import Callable
 from pathlib import Path
@@ -17,7 +16,7 @@ from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import SimulatedMember
 from sparsemerge.simulation.privacy import PrivateRound
 from sparsemerge.simulation.sampling import select_batch_rows
-from sparsemerge.training.delta_levels import measure_change, take_levels
+from sparsemerge.training.adapter_change import AdapterChange
 from sparsemerge.training.rehearsal import Rehearsal
 from sparsemerge.training.singular_values import shrink_singular_values
 from sparsemerge.training.step_size import ROUND_ADAM_BETAS, RateController, StepSizes
@@ -98,14 +97,14 @@ class FlatWeights:
 
     def take_delta(self, is_int8: bool) -> tuple[torch.Tensor, float]:
         """Moves the change into the start point. Returns it, and the scale of int8 levels or else 0."""
-        layout = copy.copy(self.trainer.layout)
-        layout.tensors, layout.sizes = [self.adapter], [len(self.adapter)]
-        start = self.start.cpu()
-        if is_int8 and (level_value := measure_change(layout, start)):
-            (levels,) = take_levels(layout, start, level_value)
-            self.start.copy_(start)
+        values = self.start.clone()
+        change = AdapterChange([values])
+        values.copy_(self.adapter)
+        if is_int8 and (level_value := change.measure_level()):
+            (levels,) = change.take_levels(level_value)
+            self.start.add_(levels.to(self.start), alpha=level_value)
             return levels, level_value
-        delta = self.adapter.cpu() - start
+        delta = (self.adapter - self.start).cpu()
         self.start.copy_(self.adapter)
         return delta, 0
 

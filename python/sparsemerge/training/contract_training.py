@@ -107,7 +107,8 @@ def train_on_corpus(
                 batch = list(itertools.islice(examples, batch_size * accumulation_steps))
                 losses.append(trainer.run_step(batch, current_round.learning_rate))
                 token_count += sum(len(example.input_ids) - 1 for example in batch) * count_processes()
-            run_on_main(functools.partial(checkpoint.record_round, member.get_status()))
+            status = {"run_id": run.run_id, "accepted_sequence": current_round.sequence - 1}
+            run_on_main(functools.partial(checkpoint.record_round, status))
             passage_count = encoder.passage_count - record.passage_count
             current_round.epoch_count = record.add_passages(passage_count, epoch_length / count_processes())
             record.step_count += current_round.step_count
@@ -178,7 +179,7 @@ class _Curves:
 
     def __init__(self, member: Member, run_id: str) -> None:
         self._member = member
-        self._writer = None if get_rank() else SummaryWriter(member.directory / "tensorboard" / run_id)
+        self._writer = None if get_rank() else SummaryWriter(member.directory / "tensorboard" / run_id, flush_secs=10)
         self._written_versions: set[int] = set()
 
     def add_round(self, round_number: int, **values: float) -> None:
@@ -188,7 +189,6 @@ class _Curves:
             for version in sorted(self._member.losses.keys() - self._written_versions):
                 self._add_point("held_out/loss", self._member.losses[version], version)
                 self._written_versions.add(version)
-            self._writer.flush()
 
     def close(self) -> None:
         if self._writer:

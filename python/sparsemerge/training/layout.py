@@ -1,19 +1,15 @@
 """Maps the parameters of a PEFT model to the run's flat float32 vector."""
 
-import itertools
 from collections.abc import Iterator
 from typing import Any
 
 import torch
 from peft import PeftModel, get_peft_model_state_dict
-from torch._utils import _flatten_dense_tensors
 
 from sparsemerge.errors import SparsemergeError
 
 # Marks the tensors of a run that has a coordinate map, so that a client without one fails to match them.
 MAPPED_SUFFIX = ".mapped"
-# An operation on this many values outweighs the cost of its call, and its operands stay in the cache.
-CHUNK_SIZE = 2**17
 
 
 class AdapterLayout:
@@ -63,32 +59,6 @@ class AdapterLayout:
     def get_values(self) -> torch.Tensor:
         """Returns the model's adapter as a flat float32 CPU vector."""
         return torch.cat([tensor.detach().flatten().float().cpu() for tensor in self.tensors])
-
-    @torch.no_grad()
-    def store_values(self, values: torch.Tensor) -> None:
-        """Copies the model's adapter into a flat vector."""
-        for tensor, part in self.split_values(values):
-            part.copy_(tensor)
-
-    @torch.no_grad()
-    def iterate_changes(self, reference: torch.Tensor) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
-        """Yields each chunk's flat difference from `reference`, in float32 on the CPU, and its view of `reference`.
-
-        A chunk has consecutive tensors of one dtype and device, with about CHUNK_SIZE values.
-        """
-        entries, start = zip(self.tensors, itertools.accumulate(self.sizes), strict=True), 0
-        for _, chunk in itertools.groupby(entries, lambda item: (item[0].dtype, item[0].device, item[1] // CHUNK_SIZE)):
-            tensors, ends = zip(*chunk, strict=True)
-            part, start = reference[start : ends[-1]], ends[-1]
-            yield _flatten_dense_tensors(tensors).cpu() - part, part
-
-    @torch.no_grad()
-    def rebase_changes(self, reference: torch.Tensor, start: torch.Tensor) -> None:
-        """Sets the model to `start` plus its difference from `reference`, and `reference` to the rounded `start`."""
-        for (tensor, part), (_, start_part) in zip(self.split_values(reference), self.split_values(start), strict=True):
-            rounded = start_part.to(tensor.dtype)
-            tensor.sub_(part.to(tensor)).add_(rounded.to(tensor.device))
-            part.copy_(rounded)
 
 
 def _check_no_shared_memory(tensors: dict[str, torch.Tensor]) -> None:

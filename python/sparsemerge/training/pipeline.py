@@ -1,6 +1,7 @@
 """Exchanges deltas, tasks and vectors with the agent in the background, so that training never waits for them."""
 
 import concurrent.futures
+import contextlib
 import logging
 import time
 from collections.abc import Callable
@@ -21,6 +22,11 @@ logger = logging.getLogger(__name__)
 # A loop that is left waits this long for the agent to accept its last delta, which needs the cluster.
 CLOSE_TIMEOUT_SECONDS = 30
 MONITOR_POLL_SECONDS = 0.1
+COUNTER_INTERVAL_SECONDS = 60
+
+
+class _ContractChangeError(Exception):
+    """A delta was not submitted, because the trainer's thread must first scan the contracts."""
 
 
 class Pipeline:
@@ -35,11 +41,13 @@ class Pipeline:
         task: The newest task that was received.
         has_task: False from a submission until the next task is received.
         is_delta_discarded: Whether the agent refused the delta before `task` as obsolete.
+        check_seconds: How long the check of the contracts has delayed the last delta.
     """
 
     def __init__(self, agent: SharedAgent, task: Task, needs_version: Callable[[int], bool]) -> None:
         self.task = task
         self.has_task, self.is_delta_discarded = True, False
+        self.check_seconds = self._counter_time = 0.0
         self._agent = agent
         self._needs_version = needs_version
         self._end_time = time.monotonic() + task.training_seconds
@@ -66,14 +74,17 @@ class Pipeline:
         return run_on_main(lambda: self._end_time - time.monotonic())
 
     def submit_delta(self, fields: dict[str, Any], prefetched_version: int | None) -> None:
-        """Starts to submit the task's `result_path` with `fields`, and to wait for the next task.
+        """Starts to check the contracts, to submit the task's `result_path` with `fields`, and to await the next task.
 
         Vectors are fetched from `prefetched_version` on. If that is None, call wait_for_vectors after receive_task.
         """
-        task, self.has_task = self.task, False
-        self._end_time = time.monotonic() + task.overlap_seconds
-        if get_rank():
-            return
+        self.has_task, self._end_time = False, time.monotonic() + self.task.overlap_seconds
+        if get_rank() == 0:
+            self._submission = fields, prefetched_version
+            self._start_submission(is_checked=False)
+
+    def _start_submission(self, is_checked: bool) -> None:
+        task, (fields, prefetched_version) = self.task, self._submission
         connection, prefetcher = self._agent.get_connection(), self._replace_prefetcher()
 
         def check_open() -> None:
@@ -85,6 +96,11 @@ class Pipeline:
             connection.client.submit_delta(task, **fields)
 
         def send_delta() -> bool:
+            if not is_checked:
+                start_time, is_changed = time.monotonic(), self._agent.find_contract_change()
+                self.check_seconds = time.monotonic() - start_time
+                if is_changed:
+                    raise _ContractChangeError
             try:
                 connection.repeat_request(send_request)
             except ObsoleteTaskError as error:
@@ -92,8 +108,11 @@ class Pipeline:
                 return False
             if prefetched_version is not None:
                 prefetcher.start_fetching(prefetched_version)
-            counters = format_counters(connection.repeat_request(connection.client.get_status))
-            logger.info("round %d: trained %d steps; %s", task.round, fields["step_count"], counters)
+            counters = ""
+            if time.monotonic() >= self._counter_time:
+                counters = "; " + format_counters(connection.repeat_request(connection.client.get_status))
+                self._counter_time = time.monotonic() + COUNTER_INTERVAL_SECONDS
+            logger.info("round %d: trained %d steps%s", task.round, fields["step_count"], counters)
             return True
 
         def get_task() -> tuple[Task, float, bool]:
@@ -113,7 +132,12 @@ class Pipeline:
             with show_downloads(self._agent.get_connection().client):
                 while concurrent.futures.wait([self._next_task], MONITOR_POLL_SECONDS).not_done:
                     self._agent.resolve_change()
+            with contextlib.suppress(_ContractChangeError):
                 return self._next_task.result()
+            assert self._agent.monitor
+            self._agent.monitor.check_contracts()
+            self._start_submission(is_checked=True)
+            return get_outcome()
 
         if outcome := run_on_main(get_outcome):
             if outcome[0].run_id != self.task.run_id:

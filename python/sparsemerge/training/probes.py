@@ -4,6 +4,7 @@ from typing import Any
 
 import torch
 
+from sparsemerge.training.adapter_change import AdapterChange
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.predictions import compute_predictions, disable_dropout
 from sparsemerge.training.processes import run_on_main
@@ -25,22 +26,17 @@ def select_measured_tokens(probe_tokens: torch.Tensor) -> torch.Tensor:
     return probe_tokens[::MEASURED_STRIDE]
 
 
-class ModelChange:
-    """The step_size.LocalChange of a model since it held the flat vector `reference`.
+class ModelChange(AdapterChange):
+    """The step_size.LocalChange of a model. The main process measures, and every process gets the result."""
 
-    The main process measures, and every process gets the result.
-    """
-
-    def __init__(self, model: Any, layout: AdapterLayout, reference: torch.Tensor, tokens: torch.Tensor) -> None:
+    def __init__(self, model: Any, layout: AdapterLayout, tokens: torch.Tensor) -> None:
+        super().__init__(layout.tensors)
         self._model = model
-        self._layout = layout
-        self._reference = reference
         self._tokens = select_measured_tokens(tokens)
 
     def compute_rms(self) -> float:
         """Implements LocalChange."""
-        squared_norm = sum(change.dot(change).item() for change, _ in self._layout.iterate_changes(self._reference))
-        return run_on_main(lambda: (squared_norm / self._layout.parameter_count) ** 0.5)
+        return run_on_main(super().compute_rms)
 
     def measure_divergence(self) -> float:
         """Implements LocalChange."""
@@ -49,27 +45,10 @@ class ModelChange:
     @torch.no_grad()
     def _compare_predictions(self) -> float:
         with disable_dropout(self._model):
-            self._swap_values()
-            try:
+            with self.use_values():
                 start = compute_predictions(self._model, self._tokens)
-            finally:
-                self._swap_values()
             return start.compute_divergence(compute_predictions(self._model, self._tokens))
-
-    @torch.no_grad()
-    def scale_values(self, factor: float) -> None:
-        """Implements LocalChange."""
-        for tensor, part in self._layout.split_values(self._reference):
-            if tensor.is_floating_point():  # The counter of batch normalization is an integer.
-                tensor.lerp_(part.to(tensor), 1 - factor)
 
     def shrink_singular_values(self, strength: float) -> None:
         """Implements LocalChange."""
-        shrink_singular_values(self._layout.split_values(self._reference), strength)
-
-    def _swap_values(self) -> None:
-        """Swaps the model's values with the reference, which needs no third copy of the adapter."""
-        for tensor, part in self._layout.split_values(self._reference):
-            values = tensor.clone()
-            tensor.copy_(part)
-            part.copy_(values)
+        shrink_singular_values(self.list_pairs(), strength)

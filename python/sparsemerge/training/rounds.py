@@ -20,7 +20,6 @@ from sparsemerge.agent.prefetch import START, VERSION
 from sparsemerge.agent.tensor_files import write_tensors
 from sparsemerge.errors import RunReplacedError, SparsemergeError
 from sparsemerge.training.candidates import CandidateFetcher
-from sparsemerge.training.delta_levels import measure_change, take_levels
 from sparsemerge.training.hardware import release_memory
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.pipeline import Pipeline
@@ -47,6 +46,7 @@ class Round:
 
     Attributes:
         number: The round that receives the change. It can rise within the round if the member's steps are long.
+        sequence: The agent's number of that change. It is valid once iterate_steps has ended.
         learning_rate: The AdamW learning rate for the next step. It can change within the round.
         step_count: The number of steps that iterate_steps has yielded.
         training_seconds: The time of the completed steps, without what iterate_steps does between them.
@@ -56,7 +56,7 @@ class Round:
     def __init__(self, number: int, learning_rate: float, finish_step: Callable[["Round"], bool]) -> None:
         self.number = number
         self.learning_rate = learning_rate
-        self.step_count = 0
+        self.sequence = self.step_count = 0
         self.training_seconds = self.epoch_count = 0.0
         self._finish_step = finish_step
 
@@ -96,11 +96,9 @@ class RoundLoop:
         self._layout = layout
         self._rehearsal = rehearsal
         self._privacy = privacy
-        # The next delta is relative to these values, which are rounded as the model's tensors are.
-        self._reference = torch.empty(layout.parameter_count)
         self._has_probes = bool(probe_tokens)
         self._versions: dict[str, tuple[int, torch.Tensor]] = {}
-        self._change = ModelChange(model, layout, self._reference, torch.tensor(probe_tokens))
+        self._change = ModelChange(model, layout, torch.tensor(probe_tokens))
         self._monitor = ModelMonitor(model, layout)
         self._autocast_monitor = AutocastMonitor(model, probe_tokens)
         self._controller = RateController(
@@ -109,7 +107,7 @@ class RoundLoop:
         self._evaluator = evaluator
         self._candidates = CandidateFetcher(agent, task.run_id)
         self._unchanged_round_count = self._token_count = 0
-        self._write_seconds = self._check_seconds = self._rehearsal_seconds = 0.0
+        self._write_seconds = self._rehearsal_seconds = 0.0
         self.start_from_task(task)
 
     def start_from_task(self, task: Task) -> None:
@@ -168,10 +166,11 @@ class RoundLoop:
 
     def _finish_step(self, bar: tqdm, current_round: Round) -> bool:
         """Returns whether the round takes another step."""
-        bar.set_postfix(steps=str(current_round.step_count))
+        bar.set_postfix_str(f"steps={current_round.step_count}")
         self._receive_task(current_round, is_required=self._pipeline.get_remaining_seconds() <= 0)
         self._follow_version()
         if self._pipeline.has_task and not self._has_budget(current_round):
+            current_round.sequence = self.task.sequence
             return False
         self._report_tokens()
         self._controller.finish_step(self._change, current_round.step_count, self._get_progress(current_round))
@@ -190,13 +189,12 @@ class RoundLoop:
         self._pipeline.wait_for_vectors(self.task.version)
         start = self._take_start_point()
         assert start is not None
-        self._layout.load_values(start)
-        self._layout.store_values(self._reference)
+        self._change.reset_values(start)
 
     def _follow_version(self) -> None:
         """Moves the unsubmitted change onto the start point of a new version, if there is one."""
         if (start := self._take_start_point()) is not None and not self._privacy:
-            self._layout.rebase_changes(self._reference, start)
+            self._change.rebase_change(start)
 
     def _take_start_point(self) -> torch.Tensor | None:
         """Returns the start point of a new version, if there is one."""
@@ -233,8 +231,8 @@ class RoundLoop:
         if self._privacy:  # Stopping by time would make the step count depend on the sampled contracts.
             return self._privacy.has_steps_left()
         # With a longer check of the contracts, a late delta is better than one of a single step.
-        submission_seconds = min(self._check_seconds, self.task.training_seconds / 2) + self._write_seconds
-        submission_seconds += self._rehearsal_seconds
+        submission_seconds = min(self._pipeline.check_seconds, self.task.training_seconds / 2)
+        submission_seconds += self._write_seconds + self._rehearsal_seconds
         seconds = run_on_main(lambda: current_round.training_seconds / step_count + submission_seconds)
         return self._newest_version < self.task.round and seconds <= self._pipeline.get_remaining_seconds()
 
@@ -249,10 +247,8 @@ class RoundLoop:
             release_memory()  # The probes, the evaluation and the agent need it next.
         self._monitor.check_model()
         self._autocast_monitor.check_used_dtypes()
-        start_time = time.monotonic()
-        self._agent.check_contracts()  # It precedes the ledger's entry, so a withdrawn round spends no budget.
-        self._check_seconds = time.monotonic() - start_time
         if self._privacy:
+            self._agent.check_contracts()  # It precedes the ledger's entry, so a withdrawn round spends no budget.
             self._privacy.record_round(self.task, step_count)
         self._report_tokens()
         self._rehearse_conversations()
@@ -280,23 +276,22 @@ class RoundLoop:
             self._token_count, self._rehearsal_seconds = 0, time.monotonic() - start_time
 
     def _submit_zero_delta(self) -> None:
-        self._agent.check_contracts()
-        run_on_main(lambda: write_tensors(Path(self.task.result_path), [torch.zeros_like(self._reference)]))
+        run_on_main(lambda: write_tensors(Path(self.task.result_path), [torch.zeros(self._layout.parameter_count)]))
         self._pipeline.submit_delta({"step_count": 0}, None)
         self._pipeline.receive_task()
 
     def _write_delta(self, current_round: Round, is_pipelined: bool) -> float:
         """Writes the change, and returns the scale of an int8 file, or 0 for float32."""
         start_time, path = time.monotonic(), Path(self.task.result_path)
-        level_value = run_on_main(lambda: measure_change(self._layout, self._reference))
+        level_value = run_on_main(self._change.measure_level)
         if level_value:
             self._unchanged_round_count = 0
         elif current_round.step_count and current_round.learning_rate:
             self._report_unchanged_adapter(current_round)
         if scale := level_value * is_pipelined:  # Only a pipelined round keeps the rounding error.
-            parts: Iterable[torch.Tensor] = take_levels(self._layout, self._reference, level_value)
+            parts: Iterable[torch.Tensor] = self._change.take_levels(level_value)
         else:
-            parts = (change for change, _ in self._layout.iterate_changes(self._reference))
+            parts = (change.cpu() for change in self._change.iterate_changes())
         run_on_main(lambda: write_tensors(path, parts))
         self._write_seconds = time.monotonic() - start_time
         return scale
@@ -312,11 +307,8 @@ class RoundLoop:
         logger.warning("%s", message)
 
     def _evaluate_version(self, version: int, values: torch.Tensor, is_final: bool = False) -> None:
-        trained_values = self._layout.get_values()
-        self._layout.load_values(values)
-        with self._announce_evaluation():
+        with self._change.use_values(values), self._announce_evaluation():
             self._evaluator.evaluate_version(version, is_final)
-        self._layout.load_values(trained_values)
 
     def _announce_evaluation(self) -> contextlib.AbstractContextManager[None]:
         return contextlib.nullcontext() if get_rank() else announce_evaluation(self._agent.get_connection().client)

@@ -27,13 +27,16 @@ UNDECIDED_POLL_SECONDS = 10
 
 
 class ContractMonitor(Protocol):
-    """Raises from either method if what was trained or evaluated so far must not be sent."""
+    """Detects that what was trained or evaluated so far must not be sent."""
+
+    def find_change(self) -> bool:
+        """Precedes each delta and each loss, in any thread. Returns False only if check_contracts would do nothing."""
 
     def check_contracts(self) -> None:
-        """Precedes each delta and each loss."""
+        """Handles a change in the trainer's thread, and raises if a contract was withdrawn."""
 
     def resolve_change(self) -> None:
-        """Is called repeatedly during a wait for a task."""
+        """Is called repeatedly during a wait for a task, and raises likewise."""
 
 
 class SharedAgent:
@@ -63,6 +66,10 @@ class SharedAgent:
     def check_contracts(self) -> None:
         """Calls the monitor's method of this name."""
         run_on_main(lambda: self.monitor.check_contracts() if self.monitor else None)
+
+    def find_contract_change(self) -> bool:
+        """Calls the monitor's find_change. Only the main process calls it."""
+        return self.monitor.find_change() if self.monitor else False
 
     def resolve_change(self) -> None:
         """Calls the monitor's method of this name. Only the main process calls it."""
@@ -147,18 +154,17 @@ class SharedAgent:
         def check_and_send() -> None:
             if self.monitor:
                 self.monitor.check_contracts()
-            if is_awaited:
-                restriction_times = self._list_restriction_times()
-                send_request()
-                self._final_reports.append(functools.partial(repeat_report, restriction_times))
-            else:  # It is not repeated, because a contract could be withdrawn meanwhile.
-                run_in_background(send_request)
+            restriction_times = self._list_restriction_times()
+            send_request()
+            self._final_reports.append(functools.partial(repeat_report, restriction_times))
 
         def send_valid_losses() -> None:
             if min(loss, base_loss) < 0:
                 logger.warning("the losses of version %d are not reported, because one is negative", task.version)
-            else:
+            elif is_awaited:
                 self._repeat_request(check_and_send)
+            else:  # It is not repeated, because a contract could be withdrawn meanwhile.
+                run_in_background(lambda: None if self.find_contract_change() else send_request())
 
         run_on_main(send_valid_losses)
 

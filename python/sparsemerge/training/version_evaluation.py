@@ -19,13 +19,13 @@ logger = logging.getLogger(__name__)
 MAXIMUM_TIME_SHARE = 0.02
 # The largest loss that the protocol admits. A version whose loss is not finite has diverged, and is reported with it.
 MAXIMUM_LOSS = 1e9
-# Evaluation may always take this long per version, and longer before EARLY_VERSION_COUNT, when runs overshoot.
-MINIMUM_BUDGET_SECONDS, EARLY_BUDGET_SECONDS, EARLY_VERSION_COUNT = 0.2, 1.5, 8
+# Evaluation may take this many seconds per version before each of these versions, because runs overshoot early.
+EARLY_BUDGET_SECONDS = {8: 1.5, 64: 0.2}
 
 
 def choose_stride(version: int, evaluation_seconds: float, round_seconds: float) -> int:
     """Returns the interval of the evaluated versions. It is a power of two, so that members evaluate the same ones."""
-    stride, minimum_seconds = 1, EARLY_BUDGET_SECONDS if version < EARLY_VERSION_COUNT else MINIMUM_BUDGET_SECONDS
+    stride, minimum_seconds = 1, next((item for end, item in EARLY_BUDGET_SECONDS.items() if version < end), 0)
     while evaluation_seconds > stride * max(minimum_seconds, MAXIMUM_TIME_SHARE * round_seconds):
         stride *= 2
     return stride
