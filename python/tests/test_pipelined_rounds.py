@@ -153,7 +153,7 @@ def test_training_continues_during_the_check_of_the_contracts_and_a_change_withh
 ):
     def find_change():
         step_count = len(steps)
-        wait_until(lambda: len(steps) > step_count, "a step follows the submission")
+        wait_until(lambda: len(steps) > step_count)
         return True
 
     def train_model():

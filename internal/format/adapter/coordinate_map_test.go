@@ -20,8 +20,8 @@ func encodeEntries(t *testing.T, entries map[string]mapEntry) []byte {
 	t.Helper()
 	var tensors []protocol.Tensor
 	var values []float32
-	for name, entry := range entries {
-		tensors, values = append(tensors, protocol.Tensor{Name: name, Shape: entry.shape}), append(values, entry.values...)
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		tensors, values = append(tensors, protocol.Tensor{Name: name, Shape: entries[name].shape}), append(values, entries[name].values...)
 	}
 	header, err := encodeHeader(tensors, len(values))
 	require.NoError(t, err)

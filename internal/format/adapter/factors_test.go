@@ -58,7 +58,7 @@ func TestPreconditionerFollowsTheHeadAndLeavesTheValuesUnchanged(t *testing.T) {
 	version, err := ReadVersion(createPreconditionedDirectory(t, compressLevels(t, 0, 0, 5, 5)))
 	require.NoError(t, err)
 	require.InDeltaSlice(t, []float32{3, -3, 0, 0}, version.Values, 1e-6)
-	head := version.CoordinateMap[:len(version.CoordinateMap)-len(compressLevels(t, 0, 0, 5, 5).values)]
+	head := version.CoordinateMap[:len(version.CoordinateMap)-4*len(compressLevels(t, 0, 0, 5, 5).values)]
 	require.Equal(t, protocol.BlobReference{Digest: digest.ComputeSHA256(head), Size: int64(len(head))}, version.Specification.CoordinateMapHead)
 
 	_, err = ReadVersion(createPreconditionedDirectory(t, compressLevels(t, 1, 2, 3)))
