@@ -111,9 +111,10 @@ func newRemoveAggregatorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "remove-aggregator ID", Short: "Revoke an aggregator's certificates and remove it from cluster.toml", Args: cobra.ExactArgs(1),
 		Long: "Revoke an aggregator's certificates, which needs a quorum, and remove it from cluster.toml.\n" +
-			"It receives no further update, even if it keeps running. It holds no data, so it may be stopped at any time.",
+			"It receives no further update, even if it keeps running. If it is a store, the command first\n" +
+			"waits until the other stores of its replica have its payloads, so keep it running until then.",
 	}
-	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, arguments []string) error {
+	setOperatorAction(command, 30*time.Minute, func(ctx context.Context, cluster *operator.Operator, arguments []string) error {
 		id, err := parseNodeID(arguments[0])
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,6 +74,12 @@ func printReport(output io.Writer, report *health.Report) {
 			state = escapeText(aggregator.Problem)
 		}
 		fmt.Fprintf(output, "aggregator\t%s\t%s\n", escapeText(aggregator.Address), state)
+	}
+	for _, store := range report.Stores {
+		if !protocol.IsCoordinatorName(store.Name) {
+			state := cmp.Or(escapeText(store.Problem), fmt.Sprintf("%d payloads, %d MB", store.PayloadCount, store.ByteCount/1e6))
+			fmt.Fprintf(output, "store of replica %d\t%s\t%s\n", store.Replica, escapeText(store.Address), state)
+		}
 	}
 	for _, warning := range report.Warnings {
 		fmt.Fprintf(output, "\n%s: %s\n", warning.Severity, escapeText(warning.Message))

@@ -86,6 +86,7 @@ func NewReport(observation Observation) Report {
 	}
 	if report.HasQuorum {
 		report.checkAggregators(observation.AggregatorAddresses)
+		report.checkStores()
 		report.checkRun()
 		report.Members = AnnotateMembers(report.Members, report.Time)
 		report.checkMembers()

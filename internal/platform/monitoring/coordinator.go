@@ -12,6 +12,8 @@ type CoordinatorSnapshot struct {
 	Status    protocol.Status
 	HasQuorum bool
 	BlobBytes int64
+	// StoreAvailability tells, by name, whether each store takes payloads.
+	StoreAvailability map[string]bool
 }
 
 // NewCoordinatorCollector returns the metrics of a coordinator. No label holds a name, so their number stays small.
@@ -30,6 +32,9 @@ func (c coordinatorCollector) Collect(metrics chan<- prometheus.Metric) {
 	// A replica that is cut off or catching up may hold an old version, which it must not report.
 	if !snapshot.HasQuorum {
 		return
+	}
+	for name, isAvailable := range snapshot.StoreAvailability {
+		sink.addCondition("store_is_available", "1 if the store answers the leader and can write to its disk.", isAvailable, "store", name)
 	}
 	sink.addMembers(snapshot.Status)
 	if runs := snapshot.Status.Runs; len(runs) > 0 {

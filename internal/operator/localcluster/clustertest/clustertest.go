@@ -62,7 +62,13 @@ func GetBinary(t testing.TB) string {
 // each node's output.
 func CreateCluster(t testing.TB, coordinatorCount, aggregatorCount int) *localcluster.Cluster {
 	t.Helper()
-	options := localcluster.Options{CoordinatorCount: coordinatorCount, AggregatorCount: aggregatorCount, Binary: GetBinary(t)}
+	return CreateClusterWithOptions(t, localcluster.Options{CoordinatorCount: coordinatorCount, AggregatorCount: aggregatorCount})
+}
+
+// CreateClusterWithOptions is CreateCluster for any options. It sets their Binary.
+func CreateClusterWithOptions(t testing.TB, options localcluster.Options) *localcluster.Cluster {
+	t.Helper()
+	options.Binary = GetBinary(t)
 	cluster, err := localcluster.CreateCluster(filepath.Join(t.TempDir(), "cluster"), options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
