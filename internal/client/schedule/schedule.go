@@ -15,6 +15,9 @@ import (
 // MaximumVersionLag is how many versions a member may be behind the base version of a pipelined round that it takes part in.
 const MaximumVersionLag = 1
 
+// MaximumSlowLag replaces it once for each version that a member downloads, and for an update without a delta.
+const MaximumSlowLag = 8
+
 const (
 	// sampleCount is the window of each median. One failover or paused trainer therefore changes no estimate.
 	sampleCount     = 5
@@ -27,12 +30,55 @@ const (
 	deltaWaitFraction = 0.03
 	// leadTimeMargin covers what a member cannot measure: the delay of its view, and the commit of its update.
 	leadTimeMargin = 1.5
+	// An update is made smaller, at most by largestUpdateDivisor, if its bytes take over uploadShare of a round and over
+	// shortestUploadLimitSeconds. The first uploadRoundTripCount round trips of an upload do not depend on its size.
+	uploadShare, shortestUploadLimitSeconds    = 0.7, 0.5
+	largestUpdateDivisor, uploadRoundTripCount = 8, 2
 )
 
 // Planner holds one member's measurements. Its zero value is ready, and it is safe for concurrent use.
 type Planner struct {
-	mutex                             sync.Mutex
-	submissionSeconds, secondsPerByte window
+	mutex                                               sync.Mutex
+	submissionSeconds, secondsPerByte, roundTripSeconds window
+	allowsSmallerUpdates                                bool
+}
+
+// AllowSmallerUpdates says whether the member's updates follow PlanByteLimit.
+func (p *Planner) AllowSmallerUpdates(isAllowed bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.allowsSmallerUpdates = isAllowed
+}
+
+// RecordRoundTrip records the duration of a small request.
+func (p *Planner) RecordRoundTrip(duration time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.roundTripSeconds.addSample(duration.Seconds())
+}
+
+// PlanByteLimit returns the size of an update that the member's link carries within round, so that no round waits for it.
+func (p *Planner) PlanByteLimit(round *protocol.Descriptor) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.computeByteLimit(round)
+}
+
+func (p *Planner) computeByteLimit(round *protocol.Descriptor) int {
+	limit := round.Plan.ByteLimit
+	if !p.allowsSmallerUpdates {
+		return limit
+	}
+	carriedBytes := max(uploadShare*round.RoundSeconds, shortestUploadLimitSeconds) / p.secondsPerByte.getMedian(0)
+	return int(min(float64(limit), max(carriedBytes, float64(protocol.UpdateOverhead+limit/largestUpdateDivisor))))
+}
+
+// getLatencySeconds uses the shortest round trip, because a transfer on a slow link delays the others.
+func (p *Planner) getLatencySeconds() float64 {
+	if len(p.roundTripSeconds) == 0 {
+		return 0
+	}
+	return uploadRoundTripCount * slices.Min(p.roundTripSeconds)
 }
 
 // RecordSubmission records the time from the planned end of training until the update was ready to be sent.
@@ -46,7 +92,7 @@ func (p *Planner) RecordSubmission(duration time.Duration) {
 // byte limit and not the update's size, because the latency of a nearly empty update would look like a slow link.
 func (p *Planner) RecordUpload(view client.View, duration time.Duration) time.Duration {
 	p.mutex.Lock()
-	p.secondsPerByte.addSample(max(0, duration.Seconds()) / float64(max(1, view.Round.Plan.ByteLimit)))
+	p.secondsPerByte.addSample(max(0, duration.Seconds()-p.getLatencySeconds()) / float64(max(1, p.computeByteLimit(view.Round))))
 	p.mutex.Unlock()
 	return time.Duration(leadTimeMargin * float64(p.GetLeadTime(view)))
 }
@@ -61,7 +107,7 @@ func (p *Planner) RecordInterruptedUpload(view client.View, duration time.Durati
 func (p *Planner) getUploadTime(view client.View) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return protocol.ConvertSeconds(float64(view.Round.Plan.ByteLimit) * p.secondsPerByte.getMedian(1/(bytesPerMegabit*view.SlowestLinkMbit)))
+	return protocol.ConvertSeconds(p.getLatencySeconds() + float64(p.computeByteLimit(view.Round))*p.secondsPerByte.getMedian(1/(bytesPerMegabit*view.SlowestLinkMbit)))
 }
 
 // GetLeadTime returns the expected time from the end of training to the end of the upload in the round of view.

@@ -75,3 +75,20 @@ func TestMemberSubmitsEarlierAfterEachTimeout(t *testing.T) {
 		require.InDelta(t, expected, new(Planner).PlanTraining(view, 0).Seconds(), 1e-6)
 	}
 }
+
+func TestOnlyASlowLinkMakesTheUpdateSmaller(t *testing.T) {
+	view := createView(byteLimit)
+	view.Round.RoundSeconds = 5
+	for name, test := range map[string]struct{ mbit, roundTripSeconds, expectedShare float64 }{
+		"slowest link": {5, 0.1, 1}, "a fifth of it": {1, 0.1, 0.35}, "a hundredth of it": {0.05, 0.1, 0.125}, "long round trips": {50, 2, 1},
+	} {
+		var planner Planner
+		planner.AllowSmallerUpdates(true)
+		for range 10 {
+			planner.RecordRoundTrip(protocol.ConvertSeconds(test.roundTripSeconds))
+			transferSeconds := float64(planner.PlanByteLimit(view.Round)) / bytesPerMegabit / test.mbit
+			planner.RecordUpload(view, protocol.ConvertSeconds(2*test.roundTripSeconds+transferSeconds))
+		}
+		require.InDelta(t, test.expectedShare, float64(planner.PlanByteLimit(view.Round))/byteLimit, 0.001, name)
+	}
+}

@@ -157,7 +157,7 @@ func (s *scenario) runStep() string {
 		})
 	case "withdraw":
 		return s.applyForEachMember(func(member uint32) round.Command {
-			return round.Command{Withdraw: &round.Withdraw{Run: run.ID, Member: member, Reason: "privacy budget", IsDecline: s.step.HasArg("temporary")}}
+			return round.Command{Withdraw: &round.Withdraw{Run: run.ID, Member: member, Reason: "privacy budget", IsDecline: s.step.HasArg("temporary"), IsAway: s.step.HasArg("away")}}
 		})
 	case "rejoin":
 		return s.applyForEachMember(func(member uint32) round.Command {

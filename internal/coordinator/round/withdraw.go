@@ -30,6 +30,10 @@ func (c *Withdraw) computeDecision(s *State, _ *Command) (decision, error) {
 	if isStronger := (participant.IsDeclining && !c.IsDecline) || (participant.IsAway && !c.IsAway); participant.IsWithdrawn && !isStronger {
 		return decision{}, nil
 	}
+	// The limit applies here and not to the return, without which a run might never publish another version.
+	if c.IsAway && s.GetMember(c.Member).Logged.Rejoins >= rejoinLimit {
+		return decision{}, refuseRejoinLimit()
+	}
 	return newEffect(func(log auditor) {
 		run.changeParticipant(c.Member, func(participant *Participant) {
 			participant.IsWithdrawn, participant.IsDeclining, participant.WithdrawalReason = true, c.IsDecline, truncateDetail(c.Reason)
@@ -49,14 +53,18 @@ func (c *Withdraw) decideRejoin(s *State, run *Run) (decision, error) {
 	if !run.Participants[c.Member].IsDeclining {
 		return decision{}, nil
 	}
-	if member.Logged.Rejoins >= rejoinLimit {
-		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "the member has rejoined %d times since the last version; wait for the next", rejoinLimit)
+	if member.Logged.Rejoins >= rejoinLimit && !run.Participants[c.Member].IsAway {
+		return decision{}, refuseRejoinLimit()
 	}
 	return newEffect(func(log auditor) {
 		member.Logged.Rejoins++
 		s.cancelWithdrawal(c.Member)
 		log(protocol.AuditRecord{Event: protocol.EventRejoined, Run: run.ID, Round: run.GetVersion() + 1, Member: c.Member})
 	}), nil
+}
+
+func refuseRejoinLimit() error {
+	return protocol.NewRefusal(protocol.CodeConflict, "the member has rejoined %d times since the last version; wait for the next", rejoinLimit)
 }
 
 // cancelWithdrawal also follows a new invitation, because a thief may have withdrawn the member with its earlier key.
