@@ -58,7 +58,7 @@ names them as unavailable.`,
 	flags.IntVar(&options.HostileCount, "hostile", 0, "members that send invalid input continuously")
 	flags.IntVar(&options.ScheduledPercent, "scheduled-percent", 100,
 		"percent of the members that train until the round's target time; the others upload after a quarter to all of --training-seconds (0 with --faults)")
-	flags.IntVar(&options.DelayingCount, "delaying", 0, "members that claim to need the whole deadline, and leave their reservations unused")
+	flags.IntVar(&options.DelayingCount, "delaying", 0, "members that claim to need the whole deadline, and leave their turns unused")
 	flags.IntVar(&options.CohortCount, "cohort", 0, "members that are offline in 6 of every 20 rounds, and return together")
 	flags.IntVar(&options.AgentCount, "agents", 0, "members that are real agent processes, whose residuals are checked (default 2 with --faults)")
 	flags.BoolVar(&condition.HasFaults, "faults", false, "inject faults into the local cluster and the agents, one at a time")

@@ -135,7 +135,7 @@ func TestAnHonestMinorityWithSmallResidualsIsSavedWhileTheOthersPause(t *testing
 	require.LessOrEqual(t, s.countEmptyRounds(), 4)
 }
 
-// Members 1 to 3 are hostile. The round needs member 7, which is limited, uploads last and has no reservation.
+// Members 1 to 3 are hostile. The round needs member 7, which is limited, uploads last and has no priority.
 func TestEarlyEmptyUpdatesDoNotKeepALaterMemberLimited(t *testing.T) {
 	for _, magnitude := range []float32{0, typicalDeviation} {
 		s := newSimulatedRun(t, 1, 7)

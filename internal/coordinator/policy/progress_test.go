@@ -80,7 +80,7 @@ func (s *simulatedRun) runRound() bool {
 			honest = append(honest, s.buildSave(member))
 		}
 	}
-	for attempt := range 2 { // The second attempt follows the expiry of the reservations, which releases all held updates at once.
+	for attempt := range 2 { // The second attempt follows the timeout, which ends all priority.
 		for _, save := range slices.Concat(hostile, honest) {
 			s.state.ApplyCommand(&round.Command{Save: save})
 			if attempt == 0 {

@@ -205,8 +205,8 @@ func TestEmptyRoundsEvictNoTrainedVersion(t *testing.T) {
 	require.Equal(t, uint32(4), slices.Min(slices.Collect(maps.Keys(c.run.Retained.Payloads))))
 }
 
-// Four members lose contact in each round before their reservations expire, and two are slower than the other four.
-func TestMembersThatLeaveInEachRoundDoNotKeepTheReservations(t *testing.T) {
+// Four members lose contact in each round before its timeout, and two are slower than the other four.
+func TestMembersThatLeaveInEachRoundDoNotKeepTheirPriority(t *testing.T) {
 	c := newConsortium(t, 10)
 	c.run.Settings.QuorumPercent = 40
 	c.openRound()

@@ -39,7 +39,7 @@ type Config struct {
 	// ScheduledPercent of the simulated members, those with the slowest links, train until their upload must start for
 	// the round's target time. The others download, and then train for a fixed quarter to all of TrainingSeconds.
 	ScheduledPercent int
-	// DelayingCount members claim to be ready and to need the whole deadline, and leave most of their reservations unused.
+	// DelayingCount members claim to be ready and to need the whole deadline, and leave most of their turns unused.
 	DelayingCount int
 	// CohortCount members have periodic outages, from which they return together.
 	CohortCount     int

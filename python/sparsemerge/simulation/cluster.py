@@ -17,7 +17,7 @@ logger = logging.getLogger(__name__)
 
 # Members train in turns, so a round must close by its quorum, however long the training takes.
 DEADLINE_SECONDS = 86400
-# Training ends by its step count. This only makes the cluster's reserved quorum slots outlast a round's training.
+# Training ends by its step count. This only makes the cluster's timeout outlast a round's training.
 TRAINING_SECONDS = 900
 DURATION_TOLERANCE_ROUNDS = 0.25
 # With fewer members, a run with the default minimum_updates would never start.
