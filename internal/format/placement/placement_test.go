@@ -1,0 +1,113 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/digest"
+)
+
+// newDirectory has three replicas, whose stores are aggregator-R-INDEX.
+func newDirectory(storeCounts ...int) Directory {
+	responses, successors := map[string]Response{}, map[string]string{}
+	for index, storeCount := range storeCounts {
+		names := []string{fmt.Sprint("coordinator-", index+1)}
+		successors[names[0]] = ""
+		for storeIndex := range storeCount {
+			names = append(names, fmt.Sprintf("aggregator-%d-%d", index+1, storeIndex))
+		}
+		for _, name := range names {
+			responses[name] = Response{Name: name, Address: name, Replica: uint64(index + 1), Report: Report{Instance: "first"}}
+		}
+	}
+	directory, _ := Directory{}.PlanRevision(len(storeCounts), responses, successors)
+	return directory
+}
+
+func (d Directory) markUnavailable(names ...string) Directory {
+	d.Stores = slices.Clone(d.Stores)
+	for index, store := range d.Stores {
+		d.Stores[index].IsUnavailable = slices.Contains(names, store.Name)
+	}
+	return d
+}
+
+func listNames(stores []Store) (names []string) {
+	for _, store := range stores {
+		names = append(names, store.Name)
+	}
+	return names
+}
+
+func TestConfirmationsCountOncePerReplicaAndOnlyFromCurrentStores(t *testing.T) {
+	directory := newDirectory(2, 2, 2).PlanRemoval("aggregator-3-0")
+	for second, expected := range map[Confirmation]bool{
+		{"aggregator-2-0", "first"}: true, {"coordinator-3", "first"}: true,
+		{"aggregator-1-1", "first"}: false, {"aggregator-2-0", "earlier"}: false, {"aggregator-3-0", "first"}: false, {"unknown", ""}: false,
+	} {
+		require.Equal(t, expected, directory.IsDurable([]Confirmation{{"aggregator-1-0", "first"}, second}), "%v", second)
+	}
+	require.False(t, Directory{}.IsDurable(nil))
+}
+
+func TestCoordinatorWithStoresTakesPayloadsOnlyIfAMajorityNeedsIt(t *testing.T) {
+	listTargets := func(directory Directory) []string {
+		return slices.Sorted(slices.Values(listNames(slices.Concat(slices.Collect(maps.Values(directory.ListTargets()))...))))
+	}
+	directory := newDirectory(1, 1, 0)
+	require.Equal(t, []string{"aggregator-1-0", "aggregator-2-0", "coordinator-3"}, listTargets(directory))
+	require.Equal(t, []string{"aggregator-2-0", "coordinator-3"}, listTargets(directory.markUnavailable("aggregator-1-0")))
+	require.Equal(t, []string{"aggregator-2-0", "coordinator-1"}, listTargets(directory.markUnavailable("aggregator-1-0", "coordinator-3")))
+}
+
+func TestUploadsAndCopiesAreSpreadEvenly(t *testing.T) {
+	const memberCount = 4000
+	for _, directory := range []Directory{newDirectory(9, 9, 9), newDirectory(9, 9, 9).markUnavailable("aggregator-2-4"), newDirectory(2, 4, 6)} {
+		copyCounts, targets := map[string]int{}, directory.ListTargets()
+		for member := range uint32(memberCount) {
+			addresses := directory.ListUploadAddresses(member)
+			first, _ := directory.FindStore(addresses[0])
+			second, _ := directory.FindStore(addresses[1])
+			require.NotEqual(t, first.Replica, second.Replica)
+			candidates := directory.ListCandidates(first.Name, member)
+			require.Equal(t, first, candidates[first.Replica][0])
+			for _, stores := range candidates {
+				copyCounts[stores[0].Name]++
+			}
+		}
+		for _, stores := range targets {
+			for _, store := range stores {
+				require.InEpsilon(t, memberCount/len(stores), copyCounts[store.Name], 0.05, store.Name)
+			}
+		}
+	}
+}
+
+func TestOnlyTheShareOfALostStoreMovesAndItSpreadsOverItsReplica(t *testing.T) {
+	directory := newDirectory(5, 5, 5)
+	var payloads []Payload
+	for index := range 1000 {
+		payloads = append(payloads, Payload{Digest: digest.ComputeSHA256(fmt.Append(nil, index)), Stores: []string{"aggregator-1-0", "aggregator-2-0", "aggregator-3-0"}})
+	}
+	require.Len(t, directory.AssignPayloads(payloads), 3)
+	assigned := directory.markUnavailable("aggregator-1-0").AssignPayloads(payloads)
+	require.Len(t, assigned, 6)
+	for index := 1; index < 5; index++ {
+		require.InDelta(t, 250, len(assigned[fmt.Sprint("aggregator-1-", index)]), 50)
+	}
+	require.Empty(t, directory.AssignPayloads([]Payload{{}}), "every coordinator has a payload without stores")
+}
+
+func TestReaderAsksItsOwnReplicaFirstAndAnUnavailableStoreLast(t *testing.T) {
+	directory := newDirectory(2, 1, 1)
+	payload := Payload{Stores: []string{"aggregator-3-0", "aggregator-2-0", "aggregator-1-1"}}
+	require.Equal(t, "aggregator-1-1", directory.ListSources(payload, "aggregator-1-0")[0].Name)
+	sources := listNames(directory.markUnavailable("aggregator-1-1").ListSources(payload, "aggregator-1-0"))
+	require.ElementsMatch(t, payload.Stores[:2], sources[:2])
+	require.Equal(t, "aggregator-1-1", sources[len(directory.Stores)-1])
+	require.Equal(t, "coordinator-1", directory.ListSources(Payload{}, "aggregator-1-0")[0].Name)
+}

@@ -1,0 +1,183 @@
+package store
+
+import (
+	"bytes"
+	"io"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/placement"
+	"sparsemerge/internal/format/protocol"
+)
+
+func TestUploadReachesEveryReplicaWhileItArrives(t *testing.T) {
+	c := startCluster(t, 1, 2, 3)
+	update := c.signUpdate(1, 1, 1)
+	for _, isInMemory := range []bool{true, false} {
+		intake := NewIntake(c.stores[0].Store)
+		require.True(t, isInMemory || intake.spoolBytes.TryAcquire(spoolBudget))
+		body, sender := io.Pipe()
+		go func() {
+			_, _ = sender.Write(update[:len(update)-1])
+			for _, store := range c.stores {
+				assert.Eventually(t, func() bool {
+					store.mutex.Lock()
+					defer store.mutex.Unlock()
+					return len(store.arrivingCounts) > 0
+				}, waitTimeout, pollInterval)
+			}
+			spoolFiles, _ := filepath.Glob(filepath.Join(c.stores[0].config.DataDirectory, ".temporary-*"))
+			assert.Equal(t, isInMemory, len(spoolFiles) == 0)
+			_, _ = sender.Write(update[len(update)-1:])
+		}()
+		last, err := c.uploadUpdate(intake, body, len(update), false)
+		require.NoError(t, err)
+		require.Len(t, last.Stores, 3)
+		require.True(t, c.directory.IsDurable(last.Confirmations))
+		for _, confirmation := range last.Confirmations {
+			confirmed, _ := c.directory.FindStore(confirmation.Store)
+			require.True(t, c.stores[confirmed.Replica-1].files.HasBlob(digest.ComputeSHA256(update)))
+		}
+		c.waitUntil(func() bool { return c.countCopies(last.Digest) == 3 })
+		update = c.signUpdate(1, 2, 1)
+	}
+}
+
+func TestUpdateThatIsNotSavedLeavesNoFileAndNoMemory(t *testing.T) {
+	c := startCluster(t, 1, 2, 3)
+	intake, valid := NewIntake(c.stores[0].Store), c.signUpdate(1, 1, 1)
+	altered := bytes.Clone(valid)
+	altered[len(altered)/2]++
+	for expected, update := range map[protocol.Code][]byte{
+		"": valid, protocol.CodeEntryBound: c.signUpdate(1, 1, 200), protocol.CodeBadSignature: altered, protocol.CodeIncomplete: valid[:len(valid)-1],
+	} {
+		size := len(update)
+		if expected == protocol.CodeIncomplete {
+			size++
+		}
+		_, err := c.uploadUpdate(intake, bytes.NewReader(update), size, expected == "")
+		require.Equal(t, expected, protocol.GetCode(err))
+		c.waitUntilIdle(intake, spoolBudget)
+	}
+	for _, store := range c.stores {
+		require.Empty(t, store.files.ListBlobs())
+		c.waitUntil(func() bool {
+			paths, _ := filepath.Glob(filepath.Join(store.config.DataDirectory, "payloads", "*", "*", "*"))
+			return len(paths) == 0
+		})
+	}
+}
+
+func TestHungStoreDelaysNoReceipt(t *testing.T) {
+	c := startCluster(t, 1, 2, 3)
+	c.stores[1].isHung.Store(true)
+	payload, _ := c.saveUpdate(1, 1)
+	require.Equal(t, "aggregator-1", payload.Stores[2], "expected the store that is still receiving last")
+}
+
+func TestCopyMovesToAnotherStoreOfAReplicaThatTheMajorityNeeds(t *testing.T) {
+	c := startCluster(t, 1, 2, 2, 2, 3)
+	c.stores[4].server.Close()
+	c.stores[1].server.Close()
+	c.stores[2].isHung.Store(true)
+	go func() {
+		assert.Eventually(t, func() bool { return len(c.stores[0].files.ListBlobs()) > 0 }, waitTimeout, pollInterval)
+		directory := c.directory
+		directory.Revision, directory.Stores = 2, append([]placement.Store(nil), directory.Stores...)
+		directory.Stores[2].IsUnavailable = true
+		c.stores[0].ApplyAssignment(placement.Assignment{Store: "aggregator-0", Directory: directory})
+	}()
+	payload, _ := c.saveUpdate(1, 0)
+	require.Equal(t, []string{"aggregator-0", "aggregator-3"}, payload.Stores)
+}
+
+func TestOneReplicaOfThreeGivesNoReceipt(t *testing.T) {
+	c := startCluster(t, 1, 1, 2, 3)
+	c.stores[2].server.Close()
+	c.stores[3].server.Close()
+	update := c.signUpdate(1, 1, 1)
+	last, err := c.uploadUpdate(NewIntake(c.stores[0].Store), bytes.NewReader(update), len(update), false)
+	require.ErrorContains(t, err, "fewer than a majority of the 3 replicas")
+	require.Empty(t, last.Confirmations)
+}
+
+func TestStoreReportsAPayloadUntilItIsRefilledOrLost(t *testing.T) {
+	c := startCluster(t, 1, 2, 3)
+	payload, confirmations := c.saveUpdate(1, 1)
+	c.waitUntil(func() bool { return c.countCopies(payload.Digest) == 3 })
+	for _, index := range []int{0, 1} {
+		c.stores[index] = c.startStore(c.directory.Stores[index].Name, uint64(index+1), t.TempDir())
+	}
+	c.sendAssignments(1, payload)
+	require.Zero(t, c.stores[0].GetReport().Revision, "expected a new process to ignore the assignment of the previous one")
+	c.registerStores()
+	require.False(t, c.directory.IsDurable(confirmations))
+	lost := placement.Payload{Digest: digest.Digest{1}, Round: 1, Stores: payload.Stores}
+	c.sendAssignments(1, payload, lost)
+	require.Equal(t, 2, c.stores[0].GetReport().MissingCount)
+
+	require.True(t, c.stores[0].repairPayloads(t.Context()))
+	require.Equal(t, protocol.StoreUsage{PayloadCount: 1, ByteCount: int64(payload.Size), LostCount: 1}, c.stores[0].GetReport().StoreUsage)
+	c.stores[2].server.Close()
+	require.True(t, c.stores[1].repairPayloads(t.Context()))
+	require.Equal(t, protocol.StoreUsage{PayloadCount: 1, ByteCount: int64(payload.Size), MissingCount: 1}, c.stores[1].GetReport().StoreUsage,
+		"the store that is down may have the payload")
+}
+
+func TestCorruptCopyIsSkippedAndRepaired(t *testing.T) {
+	c := startCluster(t, 1, 2, 3)
+	payload, _ := c.saveUpdate(1, 1)
+	c.waitUntil(func() bool { return c.countCopies(payload.Digest) == 3 })
+	c.sendAssignments(1, payload)
+	for _, store := range c.stores[:2] {
+		file, err := store.OpenPayload(payload.Digest)
+		require.NoError(t, err)
+		require.NoError(t, os.Truncate(file.Name(), 1000))
+		require.NoError(t, file.Close())
+	}
+	content, err := c.stores[0].ReadPayload(t.Context(), c.directory, payload)
+	require.NoError(t, err)
+	require.Equal(t, payload.Digest, digest.ComputeSHA256(content))
+	require.Equal(t, 1, c.stores[0].GetReport().MissingCount)
+	require.True(t, c.stores[0].repairPayloads(t.Context()))
+	require.True(t, c.stores[0].files.HasBlob(payload.Digest))
+}
+
+// No assignment lists the payloads, as before their commit. Only their round decides.
+func TestPayloadIsDeletedOnlyAfterItsRoundHasExpired(t *testing.T) {
+	c := startCluster(t, 1)
+	first, _ := c.saveUpdate(1, 1)
+	second, _ := c.saveUpdate(2, 1)
+	requireAfterRetention := func(retention placement.Retention, expected ...digest.Digest) {
+		t.Helper()
+		c.stores[0].ApplyAssignment(placement.Assignment{Store: "aggregator-0", Directory: c.directory, Retention: retention})
+		require.NoError(t, c.stores[0].files.CollectGarbage(0))
+		require.ElementsMatch(t, expected, c.stores[0].files.ListBlobs())
+	}
+	requireAfterRetention(nil, first.Digest, second.Digest)
+	c.stores[0] = c.startStore("aggregator-0", 1, c.stores[0].config.DataDirectory)
+	requireAfterRetention(nil, first.Digest, second.Digest)
+	c.registerStores()
+	c.sendAssignments(3)
+	requireAfterRetention(placement.Retention{{Run: testRun, First: 3, Last: math.MaxUint32}, {Run: testRun, First: 2, Last: 2}}, second.Digest)
+	requireAfterRetention(placement.Retention{{Run: protocol.RunID{2}}}) // The cluster was erased before this process started.
+}
+
+func TestOnlyStoresExchangePayloadsAndOnlyCoordinatorsAssignThem(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	payload, _ := c.saveUpdate(1, 1)
+	address := c.directory.Stores[0].Address
+	_, err := c.stores[1].ExchangeAssignment(t.Context(), address, placement.Assignment{})
+	require.ErrorContains(t, err, http.StatusText(http.StatusForbidden))
+	_, err = c.startStore("aggregator-9", 0, t.TempDir()).ReadPayload(t.Context(), c.directory, payload)
+	require.ErrorContains(t, err, http.StatusText(http.StatusForbidden))
+	_, err = c.stores[1].ReadPayload(t.Context(), c.directory, payload)
+	require.NoError(t, err)
+}
