@@ -18,7 +18,7 @@ import (
 
 // Proposal is a command or a voter replacement on its way into the log.
 type Proposal struct {
-	// Origin is the replica that received the request and pushes its blobs.
+	// Origin is the replica that received the request and has its blobs.
 	Origin    uint64 `json:"origin"`
 	RequestID uint64 `json:"request_id"`
 

@@ -20,7 +20,7 @@ var ErrDiskFailed = errors.New("local disk failed")
 // Fetch asks the driver to make a blob durable on the local disk.
 type Fetch struct {
 	Digest digest.Digest
-	// Origin, unless 0, is the replica that is probably pushing the blob already.
+	// Origin, unless 0, is the replica that has submitted the blob.
 	Origin uint64
 	// Source, unless 0, is a replica that has the blob.
 	Source uint64

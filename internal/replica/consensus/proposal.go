@@ -39,7 +39,7 @@ type requestState struct {
 }
 
 // ProposeRequest submits a command or a replacement. proposal.RequestID must be unique, also across restarts.
-// The driver stores the blobs locally and pushes them to the peers in the meantime.
+// The driver stores the blobs locally and offers them to the peers in the meantime.
 func (c *Core) ProposeRequest(proposal *Proposal) {
 	if cause := c.explainUnavailability(); cause != "" {
 		c.output.Results = append(c.output.Results, newFailure(proposal.RequestID, cause))

@@ -9,9 +9,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
-	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -23,18 +20,16 @@ import (
 )
 
 const (
-	maximumDownloadCount = 32
-	// pushWait is how long a fetch waits for a push before it asks the origin whether one is on its way.
-	pushWait             = 100 * time.Millisecond
-	maximumPushWaitCount = 10
 	// A fetch asks every reachable peer fetchPassCount times, fetchRetryInterval apart.
-	fetchPassCount       = 3
-	fetchRetryInterval   = 200 * time.Millisecond
-	maximumIdlePollCount = 5
+	fetchPassCount     = 3
+	fetchRetryInterval = 200 * time.Millisecond
+	// failureDuration is how long a failure of the link counts. Small blobs may still arrive, so a success does not end it.
+	failureDuration = 15 * time.Second
+	// sizeHeader states the size of the whole blob in the response for a range.
+	sizeHeader = "Sparsemerge-Size"
 )
 
 var (
-	errInFlight  = errors.New("the blob is already on its way")
 	errNotOnPeer = errors.New("the peer lacks the blob")
 	errRefused   = errors.New("refused the request")
 )
@@ -58,28 +53,30 @@ func (t *Transport) FetchBlob(ctx context.Context, fetch consensus.Fetch) error 
 }
 
 func (t *Transport) fetchFromPeers(fetch consensus.Fetch) error {
-	t.waitForPush(fetch)
-	var delay time.Duration // before the pass
+	defer t.config.Store.PinBlobs(fetch.Digest)()
 	cause := errors.New("no peer is reachable")
 	isLacking := map[uint64]bool{t.config.ID: true}
 	linkFailureCounts := map[uint64]int{}
-	for range fetchPassCount {
-		if t.waitForBlob(t.lifetime, fetch.Digest, delay) {
+	for pass := 0; pass < fetchPassCount && (pass == 0 || wait.SleepForDuration(t.lifetime, fetchRetryInterval)); pass++ {
+		content, isBuffered := t.findBuffer(fetch.Digest)
+		if t.config.Store.HasBlob(fetch.Digest) {
 			return nil
+		}
+		if isBuffered {
+			return t.storeBlob(fetch.Digest, bytes.NewReader(content))
 		}
 		for _, source := range t.listSources(fetch) {
 			session := source.getSession()
-			if cause = t.fetchFromPeer(source, fetch.Digest); cause == nil || errors.Is(cause, blob.ErrWriteFailed) {
+			if cause = t.downloadBlob(session, source, fetch.Digest); cause == nil || errors.Is(cause, blob.ErrWriteFailed) {
 				return cause
 			}
 			isLacking[source.id] = errors.Is(cause, errNotOnPeer)
 			if session.Err() == nil && !errors.Is(cause, errRefused) {
-				if linkFailureCounts[source.id]++; linkFailureCounts[source.id] == fetchPassCount {
+				if linkFailureCounts[source.id]++; linkFailureCounts[source.id] == fetchPassCount || errors.Is(cause, wait.ErrNoProgress) {
 					t.markFailingSource(source, cause)
 				}
 			}
 		}
-		delay = fetchRetryInterval
 	}
 	t.mutex.Lock()
 	memberIDs := slices.Collect(maps.Keys(t.addresses))
@@ -93,26 +90,40 @@ func (t *Transport) fetchFromPeers(fetch consensus.Fetch) error {
 	return fmt.Errorf("%w on any reachable replica: %s: %w", blob.ErrNotFound, fetch.Digest, cause)
 }
 
-// waitForPush spares a busy origin the question whether a push is on its way, for as long as its pushes arrive.
-func (t *Transport) waitForPush(fetch consensus.Fetch) {
-	origin := t.findPeer(fetch.Origin)
-	if origin == nil {
-		return
+func (t *Transport) storeBlob(name digest.Digest, source io.Reader) error {
+	staged, err := t.config.Store.StageBlob(name, source)
+	if err != nil {
+		return err
 	}
-	for range maximumPushWaitCount {
-		if t.waitForBlob(origin.getSession(), fetch.Digest, pushWait) || origin.incomingPushCount.Load() == 0 {
-			return
-		}
-	}
+	return staged.CommitBlob()
 }
 
-// listSources puts the origin first, because only it knows whether a push is on its way. Failing sources come last.
+// IsFailingSource reports whether blob transfers from the peer have recently failed while its messages arrived.
+func (t *Transport) IsFailingSource(id uint64) bool {
+	found := t.findPeer(id)
+	return found != nil && found.isFailing()
+}
+
+func (p *peer) isFailing() bool {
+	failureTime := p.failureTime.Load()
+	return failureTime != nil && time.Since(*failureTime) < failureDuration
+}
+
+func (t *Transport) markFailingSource(source *peer, cause error) {
+	if !source.isFailing() {
+		t.config.Logger.Warn("blob transfers from a reachable peer fail", "peer", source.id, "error", cause)
+	}
+	source.failureTime.Store(new(time.Now()))
+	t.config.Client.CloseIdleConnections()
+}
+
+// listSources puts the origin first, then the source. Failing sources come last.
 func (t *Transport) listSources(fetch consensus.Fetch) []*peer {
 	preferred := []uint64{fetch.Source, fetch.Origin}
 	sources := t.listReachablePeers()
 	ranks := map[*peer]int{}
 	for _, source := range sources {
-		if !source.inflow.isFailing() {
+		if !source.isFailing() {
 			ranks[source] = 2 + slices.Index(preferred, source.id)
 		}
 	}
@@ -120,65 +131,14 @@ func (t *Transport) listSources(fetch consensus.Fetch) []*peer {
 	return sources
 }
 
-// fetchFromPeer waits for a push that source has queued, but only briefly while none of its pushes arrive.
-func (t *Transport) fetchFromPeer(source *peer, name digest.Digest) error {
-	for idleCount := 0; idleCount < maximumIdlePollCount; {
-		session := source.getSession()
-		if err := t.downloadBlob(session, source, name); !errors.Is(err, errInFlight) {
-			return err
-		}
-		if t.waitForBlob(session, name, fetchRetryInterval) {
-			return nil
-		}
-		if source.incomingPushCount.Load() == 0 {
-			idleCount++
-		}
-	}
-	return fmt.Errorf("the push from replica %d does not arrive", source.id)
-}
-
-func (t *Transport) downloadBlob(session context.Context, source *peer, name digest.Digest) error {
-	if err := t.downloadSlots.Acquire(session, 1); err != nil {
-		return err
-	}
-	defer t.downloadSlots.Release(1)
-	if t.config.Store.HasBlob(name) {
-		return nil
-	}
-	ctx, watchdog, stop := wait.WithProgressTimeout(session, transferStallTimeout)
-	defer stop()
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		Got1xxResponse: func(int, textproto.MIMEHeader) error { source.inflow.recordProgress(); return nil },
-	})
-	finishWait := source.inflow.startWait()
-	response, err := t.callPeer(ctx, source, http.MethodGet, blobsPath+"/"+name.String(), url.Values{}, nil)
-	if finishWait(); err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusAccepted {
-		return errInFlight
-	}
-	release := t.claimBlobFromPeer(source, name)
-	if release == nil {
-		return errInFlight
-	}
-	defer release()
-	return t.storeBlob(name, watchdog.ObserveReader(inflowReader{response.Body, &source.inflow}))
-}
-
-// serveBlob replies 202 instead of sending a blob that is in the requester's push queue.
-func (t *Transport) serveBlob(writer http.ResponseWriter, request *http.Request, from uint64) error {
+// serveBlob sends one range, or the whole blob if the request has no offset.
+func (t *Transport) serveBlob(writer http.ResponseWriter, request *http.Request, _ uint64) error {
 	name, err := digest.ParseHex(request.PathValue("digest"))
 	if err != nil {
 		return err
 	}
-	if requester := t.findPeer(from); requester != nil && requester.pushes.isPending(name) {
-		writer.WriteHeader(http.StatusAccepted)
-		return nil
-	}
-	if content := t.findBufferedContent(name); content != nil {
-		t.sendContent(writer, bytes.NewReader(content), int64(len(content)))
+	if content, isBuffered := t.findBuffer(name); isBuffered {
+		t.sendContent(writer, request, bytes.NewReader(content), int64(len(content)))
 		return nil
 	}
 	stopHeartbeats := startHeartbeats(writer)
@@ -196,13 +156,19 @@ func (t *Transport) serveBlob(writer http.ResponseWriter, request *http.Request,
 		return err
 	}
 	defer file.Close()
-	t.sendContent(writer, file, t.config.Store.GetSize(name))
+	t.sendContent(writer, request, file, t.config.Store.GetSize(name))
 	return nil
 }
 
-func (t *Transport) sendContent(writer http.ResponseWriter, content io.Reader, size int64) {
-	writer.Header().Set("Content-Length", strconv.FormatInt(size, 10))
-	if _, err := io.CopyN(responseStream{t.lifetime, writer}, content, size); err != nil {
+func (t *Transport) sendContent(writer http.ResponseWriter, request *http.Request, content io.ReaderAt, size int64) {
+	length := size
+	offset, err := strconv.ParseInt(request.URL.Query().Get("offset"), 10, 64)
+	if err == nil {
+		length = max(0, min(size-offset, rangeSize))
+	}
+	writer.Header().Set(sizeHeader, strconv.FormatInt(size, 10))
+	writer.Header().Set("Content-Length", strconv.FormatInt(length, 10))
+	if _, err := io.Copy(responseStream{t.lifetime, writer}, io.NewSectionReader(content, offset, length)); err != nil {
 		t.config.Logger.Debug("sending a blob failed", "error", err)
 	}
 }

@@ -13,12 +13,47 @@ import (
 )
 
 const (
+	// maximumBufferedBytes bounds the content that waits in memory for the local disk.
+	maximumBufferedBytes = 256 << 20
 	// offerGracePeriod is how long OfferBlobs waits for the other peers once a majority has the blob.
 	offerGracePeriod = time.Second
 	// maximumOfferCount bounds the offers for one command, because a peer deletes an offered blob unless the command
 	// follows within 10 s. The peers fetch the other blobs, concurrently and pinned, when the command arrives.
 	maximumOfferCount = 16
 )
+
+// DistributeBlob starts to write content to the local disk and asks every reachable peer to fetch it, which it serves from
+// memory meanwhile. It waits only while too much content is in memory.
+func (t *Transport) DistributeBlob(ctx context.Context, name digest.Digest, content []byte) error {
+	weight := min(int64(len(content)), maximumBufferedBytes)
+	if err := t.bufferedBytes.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	if !t.addWorker() {
+		t.bufferedBytes.Release(weight)
+		return errClosed
+	}
+	t.buffers.Store(name, &content)
+	go func() {
+		defer t.workers.Done()
+		defer t.bufferedBytes.Release(weight)
+		defer t.buffers.CompareAndDelete(name, &content)
+		waitForPeers := t.startOffers([]digest.Digest{name})
+		if err := t.FetchBlob(t.lifetime, consensus.Fetch{Digest: name}); err != nil {
+			t.config.Logger.Error("storing a blob failed", "error", err)
+			_ = waitForPeers(t.lifetime) // The buffer is their only source.
+		}
+	}()
+	return nil
+}
+
+// findBuffer returns the content of a blob that DistributeBlob is writing.
+func (t *Transport) findBuffer(name digest.Digest) (content []byte, isFound bool) {
+	if buffer, isFound := t.buffers.Load(name); isFound {
+		return *buffer.(*[]byte), true
+	}
+	return nil, false
+}
 
 // OfferBlobs asks the peers to fetch those of the local blobs that they lack, and waits for a majority.
 // Calling it before the proposal keeps a large transfer from holding up the log. Peers that fail are ignored.
@@ -31,28 +66,34 @@ func (t *Transport) OfferBlobs(ctx context.Context, names []digest.Digest) error
 			return fmt.Errorf("%w: %s has no content and is not in the local store", blob.ErrNotFound, name)
 		}
 	}
+	return t.startOffers(names[:min(len(names), maximumOfferCount)])(ctx)
+}
+
+func (t *Transport) startOffers(names []digest.Digest) (waitForMajority func(context.Context) error) {
 	targets := t.listReachableMembers()
 	finished := make(chan struct{}, len(targets))
 	for _, target := range targets {
 		go func() {
-			t.offerToPeer(target, names[:min(len(names), maximumOfferCount)])
+			t.offerToPeer(target, names)
 			finished <- struct{}{}
 		}()
 	}
-	var grace <-chan time.Time
-	for finishedCount := range targets {
-		if 2*finishedCount >= len(targets) && grace == nil {
-			grace = time.After(offerGracePeriod)
+	return func(ctx context.Context) error {
+		var grace <-chan time.Time
+		for finishedCount := range targets {
+			if 2*finishedCount >= len(targets) && grace == nil {
+				grace = time.After(offerGracePeriod)
+			}
+			select {
+			case <-finished:
+			case <-grace:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
-		select {
-		case <-finished:
-		case <-grace:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		return nil
 	}
-	return nil
 }
 
 func (t *Transport) offerToPeer(target *peer, names []digest.Digest) {

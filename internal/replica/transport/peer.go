@@ -31,10 +31,8 @@ type peer struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 	lanes    [consensus.LaneCount]lane
-	pushes   *pushQueue
-	// incomingPushCount is the number of the peer's push requests that are being served.
-	incomingPushCount atomic.Int32
-	inflow            inflow
+	// failureTime is when a blob transfer last failed although the peer was reachable.
+	failureTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// session lasts while the peer is reachable. Blob transfers run under it.
@@ -58,7 +56,7 @@ func (t *Transport) connectPeer(id uint64, address string) *peer {
 	if existing != nil {
 		existing.cancel()
 	}
-	created := &peer{id: id, address: address, pushes: newPushQueue()}
+	created := &peer{id: id, address: address}
 	created.lifetime, created.cancel = context.WithCancel(t.lifetime)
 	created.session, created.endSession = context.WithCancel(created.lifetime)
 	created.endSession()
@@ -67,9 +65,6 @@ func (t *Transport) connectPeer(id uint64, address string) *peer {
 		created.lanes[index].messages = make(chan consensus.Message, messageQueueLength)
 	}
 	t.workers.Go(func() { t.runStreamReaders(created) })
-	for range pushConnectionCount {
-		t.workers.Go(func() { t.runPusher(created) })
-	}
 	t.workers.Go(func() { t.runMonitor(created) })
 	t.workers.Go(func() { t.runLeaseRenewal(created) })
 	return created
@@ -98,9 +93,6 @@ func (t *Transport) runMonitor(target *peer) {
 		target.mutex.Unlock()
 		if silentIntervalCount >= unreachableIntervalCount {
 			t.markUnreachable(target, context.DeadlineExceeded)
-		}
-		if target.inflow.advanceInterval() {
-			t.abortStalledTransfers(target)
 		}
 		if silentIntervalCount >= expiryIntervalCount {
 			t.forgetFormerMember(target)

@@ -117,7 +117,7 @@ func (t *Transport) runStreamReaders(source *peer) {
 		}
 		err := readers.Wait()
 		t.config.Logger.Debug("incoming streams ended", "peer", source.id, "error", err)
-		if errors.Is(err, errStalled) {
+		if errors.Is(err, wait.ErrNoProgress) {
 			t.config.Client.CloseIdleConnections() // whatever broke this connection silently has broken those too
 		}
 		if wasConnected.Load() {

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"sync"
 	"time"
@@ -16,20 +15,6 @@ import (
 const transferStallTimeout = 30 * time.Second
 
 const heartbeatInterval = time.Second
-
-var errStalled = wait.ErrNoProgress
-
-type progressReader struct {
-	reader         io.Reader
-	extendDeadline func() error
-}
-
-func (r progressReader) Read(buffer []byte) (int, error) {
-	if err := r.extendDeadline(); err != nil {
-		return 0, err
-	}
-	return r.reader.Read(buffer)
-}
 
 // extendDeadline gives the next read or write of a served request transferStallTimeout, in place of the
 // server's limit for the whole request.

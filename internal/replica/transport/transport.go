@@ -66,14 +66,14 @@ type Transport struct {
 	cancel   context.CancelFunc
 	workers  sync.WaitGroup
 
-	localWriteBytes *semaphore.Weighted
-	downloadSlots   *semaphore.Weighted
-	fetches         singleflight.Group
+	bufferedBytes, rangeSlots *semaphore.Weighted
+	// buffers maps the digest of each blob that DistributeBlob is writing to a pointer to its content.
+	buffers sync.Map
+	fetches singleflight.Group
 
-	mutex         sync.Mutex
-	addresses     map[uint64]string
-	peers         map[uint64]*peer
-	incomingBlobs map[digest.Digest]*incomingBlob
+	mutex     sync.Mutex
+	addresses map[uint64]string
+	peers     map[uint64]*peer
 }
 
 // NewTransport returns a transport without peers.
@@ -81,10 +81,8 @@ func NewTransport(config Config) *Transport {
 	lifetime, cancel := context.WithCancel(context.Background())
 	return &Transport{
 		config: config, lifetime: lifetime, cancel: cancel,
-		localWriteBytes: semaphore.NewWeighted(maximumQueuedBytes),
-		downloadSlots:   semaphore.NewWeighted(maximumDownloadCount),
-		peers:           make(map[uint64]*peer),
-		incomingBlobs:   make(map[digest.Digest]*incomingBlob),
+		bufferedBytes: semaphore.NewWeighted(maximumBufferedBytes), rangeSlots: semaphore.NewWeighted(maximumRangeCount),
+		peers: make(map[uint64]*peer),
 	}
 }
 
@@ -111,7 +109,6 @@ func (t *Transport) addWorker() bool {
 func (t *Transport) NewHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+streamPath, t.adaptHandler(t.serveStream))
-	mux.Handle("POST "+blobsPath, t.adaptHandler(t.requireLease(t.servePush)))
 	mux.Handle("GET "+blobsPath+"/{digest}", t.adaptHandler(t.requireLease(t.serveBlob)))
 	mux.Handle("POST "+offersPath+"/{digest}", t.adaptHandler(t.requireLease(t.serveOffer)))
 	mux.Handle("POST "+samplePath, t.adaptHandler(t.requireLease(t.serveSample)))
