@@ -25,6 +25,15 @@ func (c *coordinator) handleBackup(*apiCall) (_ any, err error) {
 		}
 		backup.State, err = state.EncodeSnapshot()
 	})
+	if err != nil {
+		return nil, err
+	}
+	copied, err := round.ParseState(backup.State)
+	if err != nil {
+		return nil, err
+	}
+	copied.RemoveStores()
+	backup.State, err = copied.EncodeSnapshot()
 	return backup, err
 }
 
@@ -37,7 +46,6 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 	if err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "backup: %v", err)
 	}
-	state.RemoveStores()
 	isLost := func(name digest.Digest) bool { return slices.Contains(backup.LostBlobs, name) }
 	blobs, release, err := c.pinStagedBlobs(slices.DeleteFunc(state.ListBlobs(), isLost)...)
 	if err != nil {
