@@ -13,6 +13,9 @@ const (
 	regionCount = 3
 	// serverPort is free on every host of an emulated network, because each has its own namespace.
 	serverPort = 7443
+	// Above this parameter count, the regions have no delay until version 0 is replicated, which would take minutes. Below
+	// it they always have, because BBR needs 10 s to notice a longer round trip.
+	undelayedSetupSize = 100_000_000
 )
 
 // NeedsEmulatedNetwork reports whether the process must call wan.EnterPrivateNamespace before StartSession.
@@ -48,6 +51,9 @@ func (s *Session) addServerHost() (address string, err error) {
 
 // moveNodesToHosts makes the nodes start in their namespaces, with unlimited links.
 func (s *Session) moveNodesToHosts() {
+	if s.options.ParameterCount <= undelayedSetupSize {
+		s.options.Network.SetRegionRoundTrip(s.options.RegionRoundTrip)
+	}
 	for _, node := range s.Cluster.ListNodes() {
 		host := GetHost(s.options.Network, node)
 		host.Region = GetRegion(node)
@@ -57,6 +63,7 @@ func (s *Session) moveNodesToHosts() {
 
 // limitServerLinks follows the creation of the run, whose version 0 would take longer than the measured rounds.
 func (s *Session) limitServerLinks() {
+	s.options.Network.SetRegionRoundTrip(s.options.RegionRoundTrip)
 	for _, node := range s.Cluster.ListNodes() {
 		GetHost(s.options.Network, node).SetLink(wan.Link{Mbit: s.options.ServerMbit})
 	}

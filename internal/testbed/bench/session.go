@@ -110,7 +110,7 @@ func (s *Session) startCluster(ctx context.Context) (err error) {
 	options := &s.options
 	clusterOptions := localcluster.Options{CoordinatorCount: options.CoordinatorCount, AggregatorCount: options.AggregatorCount, StoreCount: options.StoreCount, Binary: options.Binary}
 	if options.NeedsEmulatedNetwork() {
-		if options.Network, err = wan.NewNetwork(options.RegionRoundTrip); err != nil {
+		if options.Network, err = wan.NewNetwork(); err != nil {
 			return err
 		}
 		clusterOptions.AllocateAddress = s.addServerHost

@@ -190,7 +190,7 @@ func (w *Workload) createAndDownloadRun(ctx context.Context) (err error) {
 	w.values = make([]float32, w.config.ParameterCount)
 	random := rand.New(rand.NewPCG(w.config.Seed, 1<<33))
 	for index := range w.values {
-		w.values[index] = (random.Float32() - 0.5) / 32
+		w.values[index] = float32(random.Int32N(256)-128) / 8192 // bfloat16 values, as in a real version 0
 	}
 	specification := buildSpecification(buildLayout(w.config.ParameterCount))
 	var attachments [][]byte
@@ -211,6 +211,7 @@ func (w *Workload) createAndDownloadRun(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("create the run: %w", err)
 	}
+	slog.Info("run created", "seconds_since_enrolment", time.Since(w.startTime).Round(time.Second).Seconds())
 	w.Checker = history.NewChecker(history.Config{
 		Run: w.Run, Partitioning: w.partitioning, QuorumPercent: settings.QuorumPercent, StartTime: w.startTime, IsPartial: w.config.isShared(),
 		MinimumUpdates: settings.MinimumUpdates, WeightCapRatio: settings.WeightCapRatio,

@@ -94,7 +94,7 @@ func (q *deviceQueue) readPackets() {
 		sourceLink, destinationLink := source.link.Load(), destination.link.Load()
 		roundTrip := sourceLink.RoundTrip + destinationLink.RoundTrip
 		if source.isServer && destination.isServer && source.Region != destination.Region {
-			roundTrip += n.regionRoundTrip
+			roundTrip += time.Duration(n.regionRoundTrip.Load())
 		}
 		queue := destination.queues[int(source.Address.As4()[3]+destination.Address.As4()[3])%len(destination.queues)]
 		for first, count := 0, content.countSegments(); first < count; {

@@ -56,7 +56,7 @@ type Filter func(source, destination netip.AddrPort, payloadSize int) bool
 
 // Network is a set of hosts.
 type Network struct {
-	regionRoundTrip time.Duration
+	regionRoundTrip atomic.Int64
 	startTime       time.Time
 	local           *Host
 	hosts           sync.Map // netip.Addr to *Host
@@ -81,12 +81,12 @@ type Statistics struct {
 
 // NewNetwork returns a network without hosts. The process must have called EnterPrivateNamespace, and can have one
 // Network at a time. The caller must call Close.
-func NewNetwork(regionRoundTrip time.Duration) (*Network, error) {
+func NewNetwork() (*Network, error) {
 	if !isPrivateNamespace {
 		return nil, errors.New("an emulated network needs a process that has called EnterPrivateNamespace")
 	}
 	n := &Network{
-		regionRoundTrip: regionRoundTrip, startTime: time.Now(), local: &Host{Address: LocalAddress},
+		startTime: time.Now(), local: &Host{Address: LocalAddress},
 		lastNamespace: netip.MustParseAddr("10.1.0.0"), lastMember: netip.MustParsePrefix(memberPrefix).Addr(), closed: make(chan struct{}),
 	}
 	files, err := createDevice(n.local.Address, memberQueueCount, "route replace local "+memberPrefix+" dev lo")
@@ -156,6 +156,11 @@ func (n *Network) ListMembers() (members []*Host) {
 		}
 	}
 	return members
+}
+
+// SetRegionRoundTrip applies to every later packet between servers of different regions.
+func (n *Network) SetRegionRoundTrip(roundTrip time.Duration) {
+	n.regionRoundTrip.Store(int64(roundTrip))
 }
 
 // SetFilter applies filter to every later packet.

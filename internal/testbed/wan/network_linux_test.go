@@ -30,8 +30,9 @@ func TestMain(m *testing.M) {
 
 func startNetwork(t testing.TB) *Network {
 	clustertest.SkipIfUnavailable(t, "an emulated network", namespaceError)
-	network, err := NewNetwork(80 * time.Millisecond)
+	network, err := NewNetwork()
 	require.NoError(t, err)
+	network.SetRegionRoundTrip(80 * time.Millisecond)
 	t.Cleanup(func() { require.NoError(t, network.Close()) })
 	return network
 }
