@@ -135,9 +135,6 @@ func (c *Client) getFirstStallTimeout() time.Duration {
 // reportFailure moves on to the coordinator that a search has found, or else to the next, unless a concurrent call already has.
 func (c *Client) reportFailure(address string, err error) {
 	c.viewAddresses.Clear()
-	if errors.Is(err, errStalled) { // After a NAT has lost its table, each idle connection would cost another stall timeout.
-		c.config.HTTP.CloseIdleConnections()
-	}
 	if c.config.OnFailure != nil {
 		c.config.OnFailure(address, err)
 	}

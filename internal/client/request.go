@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -59,7 +60,16 @@ func (r *request) setContent(content []byte) {
 // replica has sent neither a heartbeat nor a body byte for stallTimeout.
 func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout time.Duration, message request) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := &stallTimer{timeout: stallTimeout, cancel: cancel, getDownloadTime: func() *time.Time { return c.getDownloadTime(address) }}
+	var hasConnection atomic.Bool
+	abort := func(cause error) {
+		// After a NAT has lost its table, each idle connection would cost another stall timeout. A slow handshake is no such
+		// sign but one of overload, and closing would also cancel it.
+		if cause != nil && !errors.Is(cause, ErrSlowTransfer) && hasConnection.Load() {
+			c.getHTTPClient(message).CloseIdleConnections()
+		}
+		cancel(cause)
+	}
+	timer := &stallTimer{timeout: stallTimeout, cancel: abort, getDownloadTime: func() *time.Time { return c.getDownloadTime(address) }}
 	timer.probeServer = func() bool { return c.probeServer(ctx, address) }
 	if message.isDownload {
 		timer.getDownloadTime = func() *time.Time { return nil }
@@ -82,6 +92,7 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 		TLSHandshakeStart: func() { timer.restartTimeout() },
 		GotConn: func(httptrace.GotConnInfo) {
 			connectionTime = time.Now()
+			hasConnection.Store(true)
 			// On a slow link, the first TLS record of a large response takes longer than the view of a search.
 			if timer.restartTimeout(); message.method == http.MethodGet && !message.isView {
 				endSearch()
@@ -91,7 +102,8 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 			if message.upload != nil {
 				message.upload.confirmOffset(header.Get(protocol.HeaderUploadOffset))
 			}
-			if timer.restartTimeout(); message.contentSize > 0 { // Another server would need the whole upload, so it keeps its whole timeout once it has begun.
+			intervalSeconds, _ := strconv.ParseFloat(header.Get(protocol.HeaderHeartbeatSeconds), 64)                                              // An absent header means 0.
+			if timer.restartAfter(protocol.ConvertSeconds(min(max(intervalSeconds, 0), maximumStallTimeout.Seconds()))); message.contentSize > 0 { // Another server would need the whole upload, so it keeps its whole timeout once it has begun.
 				endSearch()
 			}
 			return nil
@@ -144,7 +156,7 @@ func (c *Client) roundTrip(ctx context.Context, address string, message request)
 		httpRequest.Header.Set(protocol.HeaderUpload, message.upload.id)
 		httpRequest.Header.Set(protocol.HeaderUploadOffset, strconv.FormatInt(message.uploadOffset, 10))
 	}
-	httpRequest.Header.Set(protocol.HeaderHeartbeat, "1")
+	httpRequest.Header.Set(protocol.HeaderHeartbeat, protocol.AdaptiveHeartbeat)
 	httpRequest.Header.Set(protocol.HeaderProtocol, strconv.Itoa(protocol.CurrentLevel))
 	if message.idempotencyKey != "" {
 		httpRequest.Header.Set(protocol.HeaderIdempotencyKey, message.idempotencyKey)
@@ -152,10 +164,14 @@ func (c *Client) roundTrip(ctx context.Context, address string, message request)
 	if message.offset > 0 {
 		httpRequest.Header.Set("Range", fmt.Sprintf("bytes=%d-", message.offset))
 	}
+	return c.getHTTPClient(message).Do(httpRequest)
+}
+
+func (c *Client) getHTTPClient(message request) *http.Client {
 	if message.isForCache {
-		return c.config.CacheHTTP.Do(httpRequest)
+		return c.config.CacheHTTP
 	}
-	return c.config.HTTP.Do(httpRequest)
+	return c.config.HTTP
 }
 
 // watchedBody cancels its request when one Read stalls, or the client leaves the server as slow. Time between reads does not count.

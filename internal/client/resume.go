@@ -58,9 +58,6 @@ func (c *Client) uploadContent(ctx context.Context, address string, stallTimeout
 			time.Since(confirmationTime) > protocol.GetResumeTimeout(message.uploadDuration) {
 			return content, err
 		}
-		if errors.Is(err, errStalled) {
-			c.config.HTTP.CloseIdleConnections()
-		}
 		if !wait.SleepForDuration(ctx, addJitter(fastRetryInterval/2)) {
 			return nil, err
 		}

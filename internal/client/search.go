@@ -45,9 +45,6 @@ func (c *Client) findServingReplica(ctx context.Context, silentAddress string) s
 		if cancel(); protocol.IsConclusive(err) {
 			return address
 		}
-		if protocol.GetCode(err) == "" { // This also cancels the request's dial, which would otherwise continue.
-			c.config.HTTP.CloseIdleConnections()
-		}
 	}
 	return ""
 }

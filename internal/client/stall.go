@@ -32,12 +32,17 @@ type stallTimer struct {
 }
 
 func (t *stallTimer) restartTimeout() {
+	t.restartAfter(0)
+}
+
+// restartAfter starts the timeout at the end of a silence that the server has announced.
+func (t *stallTimer) restartAfter(silence time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.startTime = time.Now(); t.timer == nil {
-		t.timer = time.AfterFunc(t.timeout, t.handleExpiry)
+	if t.startTime = time.Now().Add(silence); t.timer == nil {
+		t.timer = time.AfterFunc(silence+t.timeout, t.handleExpiry)
 	} else {
-		t.timer.Reset(t.timeout)
+		t.timer.Reset(silence + t.timeout)
 	}
 }
 

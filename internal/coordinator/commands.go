@@ -9,6 +9,7 @@ import (
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/replica"
 )
 
@@ -38,6 +39,7 @@ func (c *coordinator) waitForBarrier(ctx context.Context) error {
 func (c *coordinator) waitForReadIndex(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	defer wait.YieldProcessor(ctx)
 	if err := c.node.WaitForReadIndex(ctx); err != nil {
 		return fmt.Errorf("replica %d has no quorum or is catching up: %w", c.Node.ID, err)
 	}
@@ -85,6 +87,7 @@ func (c *coordinator) replicateCommand(ctx context.Context, command *round.Comma
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	encoded, err := c.node.SubmitCommand(ctx, content, blobs...)
+	wait.YieldProcessor(ctx)
 	if err != nil {
 		return result, fmt.Errorf("replicate command: %w", err)
 	}

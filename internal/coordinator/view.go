@@ -10,11 +10,15 @@ import (
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/httpserver"
 	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/wait"
 )
 
 const (
 	viewTimeout = 30 * time.Second
+	// busyPollInterval, with its jitter, keeps a member in contact.
+	busyPollInterval = viewGapTimeout / 3
 	// membershipCheckInterval is far below the time that a new coordinator needs to replace the old one.
 	membershipCheckInterval = 100 * time.Millisecond
 )
@@ -60,8 +64,12 @@ func (c *coordinator) handleView(call *apiCall) (any, error) {
 		if hasWaited && !c.isConnected.Load() {
 			return nil, errors.New("this replica has lost its quorum")
 		}
+		if call.member != 0 && httpserver.IsShortOfConnections(call.request.Context()) {
+			return nil, protocol.NewBusyRefusal(busyPollInterval, "replica %d has too many connections to keep this request waiting; raise its limit on open files", c.Node.ID)
+		}
 		select {
 		case <-progress:
+			wait.YieldProcessor(call.request.Context())
 		case <-timeout:
 			hasTimedOut = true
 		case <-call.request.Context().Done():

@@ -35,6 +35,7 @@ func (n *Node) RunLoop(ctx context.Context) error {
 	writes, tasks := make(chan *consensus.Write, 1), make(chan []*consensus.Task)
 	group.Go(func() error { return n.runTasks(ctx, tasks) })
 	group.Go(func() error { n.runWrites(ctx, writes); return nil })
+	group.Go(func() error { n.runReads(ctx); return nil })
 	group.Go(func() error { n.runCollector(ctx); return nil })
 	group.Go(func() error { n.runDiskProbe(ctx); return nil })
 	group.Go(func() error { n.store.RunScrubber(ctx, n.config.ScrubInterval, n.reportCorruptBlob); return nil })

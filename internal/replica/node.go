@@ -97,6 +97,7 @@ type Node struct {
 	waiters map[uint64]chan<- consensus.Result
 	events  chan func()
 	stopped chan struct{}
+	reads   readQueue
 
 	lastRequestID atomic.Uint64
 	status        atomic.Pointer[Status]
@@ -124,6 +125,7 @@ func OpenNode(config Config) (_ *Node, err error) {
 		waiters: make(map[uint64]chan<- consensus.Result),
 		events:  make(chan func(), maximumEventBatch),
 		stopped: make(chan struct{}),
+		reads:   readQueue{started: make(chan *readBatch, 1)},
 	}
 	n.lastRequestID.Store(rand.Uint64())
 	if err := durable.MakeDirectory(config.DataDirectory); err != nil {

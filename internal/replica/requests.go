@@ -63,13 +63,6 @@ func (n *Node) SubmitCommand(ctx context.Context, command []byte, blobs ...Blob)
 	})
 }
 
-// WaitForReadIndex returns once the local state machine has applied every command that was committed before
-// the call. Concurrent calls share a round trip.
-func (n *Node) WaitForReadIndex(ctx context.Context) error {
-	_, err := n.waitForResult(ctx, n.core.RequestReadIndex)
-	return err
-}
-
 // ReplaceVoter commits that the replica newID at address replaces oldID. The new replica, started with
 // Config.Join before or after this call, is a learner until it has caught up; then the leader swaps the two.
 // A repeated call succeeds. While a replacement is in progress, oldID must be its voter or its learner, and

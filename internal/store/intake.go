@@ -26,6 +26,9 @@ const (
 	spoolBudget = 256 << 20
 	// validationBudget bounds the bytes of the other uploads while they are validated, unless one alone exceeds it.
 	validationBudget = 128 << 20
+	// replicationLimit bounds the uploads that are copied while they arrive, and separately the other ones, which are copied
+	// in the order of their completion. So a burst opens few connections, and no upload waits for another member's link.
+	replicationLimit = 64
 )
 
 // AdmitFunc asks a coordinator about an upload. Its error is that of the call; a refusal of the upload is in the Admission.
@@ -33,8 +36,9 @@ type AdmitFunc func(context.Context, placement.Upload) (placement.Admission, err
 
 // Intake receives the uploads of members.
 type Intake struct {
-	store                       *Store
-	spoolBytes, validationBytes *semaphore.Weighted
+	store                         *Store
+	spoolBytes, validationBytes   *semaphore.Weighted
+	streamingSlots, completeSlots *semaphore.Weighted
 	// validations leaves one core to Raft, replication and the merge. Go schedules goroutines in arrival order,
 	// so each of their steps would otherwise wait for a whole burst of validations. See journal/server-cpu.md.
 	validations  chan struct{}
@@ -46,6 +50,7 @@ type Intake struct {
 func NewIntake(store *Store) *Intake {
 	return &Intake{
 		store: store, spoolBytes: semaphore.NewWeighted(spoolBudget), validationBytes: semaphore.NewWeighted(validationBudget),
+		streamingSlots: semaphore.NewWeighted(replicationLimit), completeSlots: semaphore.NewWeighted(replicationLimit),
 		validations: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)),
 	}
 }
@@ -107,9 +112,15 @@ func (r *reception) runSteps(ctx context.Context) (placement.Admission, error) {
 		return admission, err
 	}
 	copies := newReplication(store, directory, spool)
-	closeCopies := sync.OnceFunc(copies.close)
+	var slots *semaphore.Weighted
+	closeCopies := sync.OnceFunc(func() {
+		if copies.close(); slots != nil {
+			slots.Release(1)
+		}
+	})
 	defer closeCopies()
-	if admission.Terms.IsOpen {
+	if admission.Terms.IsOpen && r.intake.streamingSlots.TryAcquire(1) {
+		slots = r.intake.streamingSlots
 		copies.startCopies(r.header.Member)
 	}
 	if err := r.receivePayload(spool, admission.Terms); err != nil {
@@ -117,6 +128,10 @@ func (r *reception) runSteps(ctx context.Context) (placement.Admission, error) {
 		if r.upload.Refusal, isRefusal = errors.AsType[*protocol.Refusal](err); !isRefusal {
 			return admission, err
 		}
+	}
+	if slots == nil {
+		_ = r.intake.completeSlots.Acquire(context.Background(), 1) // It fails only if the context ends.
+		slots = r.intake.completeSlots
 	}
 	// An update that has become stale meanwhile costs no fsync.
 	if admission, err = r.askCoordinator(ctx); err != nil || admission.Receipt != nil {

@@ -5,12 +5,11 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/wait"
 )
 
 const (
@@ -18,15 +17,17 @@ const (
 	progressSize     = 32 << 10
 	readIdleTimeout  = 20 * time.Second
 	writeIdleTimeout = time.Minute
-	// getHeartbeatDuration ends the heartbeats of a GET request, so that a hung disk does not block its client for ever.
-	// It exceeds the duration of a long poll.
-	getHeartbeatDuration = 40 * time.Second
+	// A request with a low priority yields its core once per yieldSize bytes.
+	yieldSize = 128 << 10
 )
 
 // exchange is the response writer and the request body that a handler receives. It times out a client that makes no
 // progress, and sends the requested heartbeats until the handler first uses it as a response writer.
 // A deadline that the handler sets with http.ResponseController replaces the idle timeout of that direction.
 type exchange struct {
+	// ctx is the handler's context.
+	ctx context.Context
+
 	mutex sync.Mutex
 	// attempt changes only if the client resumes its upload.
 	attempt                                         *attempt
@@ -36,9 +37,9 @@ type exchange struct {
 	upload *upload
 
 	// idleDuration is how long the handler has waited for the current progressSize bytes.
-	idleDuration  time.Duration
-	receivedBytes atomic.Int64
-	isReceived    atomic.Bool
+	idleDuration                    time.Duration
+	receivedBytes, transferredBytes atomic.Int64
+	isReceived                      atomic.Bool
 }
 
 // attempt is one HTTP request of an exchange.
@@ -58,12 +59,6 @@ func newAttempt(writer http.ResponseWriter, request *http.Request, offset int64)
 	return &attempt{writer: writer, controller: http.NewResponseController(writer), body: request.Body, offset: offset, replaced: make(chan struct{})}
 }
 
-// RequestsHeartbeat reports whether the client of request receives heartbeats while the handler waits.
-func RequestsHeartbeat(request *http.Request) bool {
-	// net/http writes "100 Continue" from the goroutine that reads the body, which would race with a heartbeat.
-	return request.Header.Get(protocol.HeaderHeartbeat) != "" && request.Header.Get("Expect") == ""
-}
-
 // serveRequest calls handler with a copy of request that has the context ctx.
 func (e *exchange) serveRequest(ctx context.Context, handler http.Handler, request *http.Request) {
 	defer func() { e.extendWriteDeadline(e.startResponse()) }() // net/http flushes the response after the handler.
@@ -71,40 +66,11 @@ func (e *exchange) serveRequest(ctx context.Context, handler http.Handler, reque
 		request.Body = io.NopCloser(e)
 	}
 	if RequestsHeartbeat(request) {
-		e.startHeartbeats(request.Method)
+		e.startHeartbeats(request)
 	}
+	e.ctx = ctx
+	wait.YieldProcessor(ctx)
 	handler.ServeHTTP(e, request)
-}
-
-func (e *exchange) startHeartbeats(method string) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	startTime := time.Now()
-	e.heartbeat = time.AfterFunc(protocol.HeartbeatInterval, func() {
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		if e.isResponding || method == http.MethodGet && time.Since(startTime) >= getHeartbeatDuration {
-			return
-		}
-		writer := e.attempt.writer
-		if e.upload != nil {
-			writer.Header().Set(protocol.HeaderUploadOffset, strconv.FormatInt(e.receivedBytes.Load(), 10))
-			defer writer.Header().Del(protocol.HeaderUploadOffset)
-		}
-		_ = e.attempt.controller.SetWriteDeadline(time.Now().Add(writeIdleTimeout)) // It fails only on a closed connection.
-		writer.WriteHeader(http.StatusProcessing)
-		e.heartbeat.Reset(protocol.HeartbeatInterval)
-	})
-}
-
-// startResponse ends the heartbeats, and returns the attempt that receives the response.
-func (e *exchange) startResponse() *attempt {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.isResponding = true; e.heartbeat != nil {
-		e.heartbeat.Stop()
-	}
-	return e.attempt
 }
 
 func (e *exchange) extendWriteDeadline(current *attempt) *attempt {
@@ -131,8 +97,15 @@ func (e *exchange) Write(content []byte) (totalCount int, _ error) {
 		if totalCount += byteCount; err != nil {
 			return totalCount, err
 		}
+		e.countTransfer(byteCount)
 	}
 	return totalCount, nil
+}
+
+func (e *exchange) countTransfer(byteCount int) {
+	if total := e.transferredBytes.Add(int64(byteCount)); total%yieldSize < int64(byteCount) {
+		wait.YieldProcessor(e.ctx)
+	}
 }
 
 // FlushError serves http.ResponseController, like the next two methods.
@@ -165,6 +138,7 @@ func (e *exchange) Read(buffer []byte) (int, error) {
 		byteCount, err := e.readBody(current, buffer)
 		byteCount = copy(buffer, buffer[min(repeatedCount, int64(byteCount)):byteCount])
 		e.receivedBytes.Add(int64(byteCount))
+		e.countTransfer(byteCount)
 		switch {
 		case err == io.EOF: //nolint:errorlint // io.Reader returns io.EOF itself.
 			e.isReceived.Store(true)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
@@ -23,9 +24,11 @@ import (
 
 // startSupervisedServer returns a function that opens a connection. A request's User-Agent names its peer.
 func startSupervisedServer(t *testing.T, handler http.HandlerFunc) (dial func() net.Conn) {
-	supervised := &supervisor{lifetime: t.Context(), handler: handler, identifyPeer: func(request *http.Request) identity.Peer {
-		return identity.Peer{Name: request.UserAgent()}
-	}}
+	inner := &supervisor{lifetime: t.Context(), handler: handler, identifyPeer: func(state *tls.ConnectionState) identity.Peer { return identity.Peer{Name: state.ServerName} }}
+	supervised := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request.TLS = &tls.ConnectionState{ServerName: request.UserAgent()}
+		inner.ServeHTTP(writer, request)
+	})
 	server, listener := newServer(t.Context(), nil, supervised, slog.New(slog.DiscardHandler)), make(pipeListener)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { require.NoError(t, server.Close()) })

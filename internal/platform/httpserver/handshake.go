@@ -1,65 +1,56 @@
 package httpserver
 
 import (
-	"net"
+	"container/list"
+	"errors"
 	"runtime"
-	"sync/atomic"
+	"sync"
+	"time"
 )
 
-// handshakeListener lets at most GOMAXPROCS TLS handshakes compute at a time. Go schedules goroutines in arrival order,
-// so without a limit every Raft heartbeat waits for a whole burst of handshakes. See journal/handshake-limit.md.
-type handshakeListener struct {
-	net.Listener
-	permits chan struct{}
+// handshakeWaitTimeout exceeds the time after which a client tries another server.
+const handshakeWaitTimeout = 5 * time.Second
+
+var errHandshakeTimeout = errors.New("newer handshakes have used all the CPU time")
+
+// handshakeStack is a wait.YieldQueue that serves the newest caller first. In arrival order, an overloaded server would
+// spend its time on handshakes that their clients have abandoned, and complete none.
+type handshakeStack struct {
+	mutex       sync.Mutex
+	activeCount int
+	// waiters holds a channel for each waiting caller.
+	waiters list.List
 }
 
-func newHandshakeListener(listener net.Listener) net.Listener {
-	return handshakeListener{Listener: listener, permits: make(chan struct{}, runtime.GOMAXPROCS(0))}
-}
-
-func (l handshakeListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+func (s *handshakeStack) waitForTurn() error {
+	turn := make(chan error, 1)
+	s.mutex.Lock()
+	element := s.waiters.PushFront(turn)
+	s.mutex.Unlock()
+	defer time.AfterFunc(handshakeWaitTimeout, func() { s.removeWaiter(element) }).Stop()
+	s.passTurn(0)
+	if err := <-turn; err != nil {
+		return err
 	}
-	return &handshakeConnection{Conn: connection, permits: l.permits}, nil
+	runtime.Gosched()
+	s.passTurn(1)
+	return nil
 }
 
-// handshakeConnection holds a permit from the end of a read to its next I/O, and so never while it waits for its client.
-type handshakeConnection struct {
-	net.Conn
-	permits                  chan struct{}
-	hasPermit, isEstablished atomic.Bool
-}
-
-func (c *handshakeConnection) Read(buffer []byte) (int, error) {
-	c.releasePermit()
-	byteCount, err := c.Conn.Read(buffer)
-	if err == nil && !c.isEstablished.Load() {
-		c.permits <- struct{}{}
-		c.hasPermit.Store(true)
-		runtime.Gosched() // A goroutine that a channel wakes runs next, so the handshakes would pass the core among themselves.
+func (s *handshakeStack) passTurn(finishedCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.activeCount -= finishedCount; s.activeCount < runtime.GOMAXPROCS(0) && s.waiters.Len() > 0 {
+		s.activeCount++
+		s.waiters.Remove(s.waiters.Front()).(chan error) <- nil
 	}
-	return byteCount, err
 }
 
-func (c *handshakeConnection) Write(content []byte) (int, error) {
-	c.releasePermit()
-	return c.Conn.Write(content)
-}
-
-func (c *handshakeConnection) Close() error {
-	c.releasePermit()
-	return c.Conn.Close()
-}
-
-func (c *handshakeConnection) markEstablished() {
-	c.isEstablished.Store(true)
-	c.releasePermit()
-}
-
-func (c *handshakeConnection) releasePermit() {
-	if c.hasPermit.Swap(false) {
-		<-c.permits
+func (s *handshakeStack) removeWaiter(element *list.Element) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	waiterCount := s.waiters.Len()
+	if turn := s.waiters.Remove(element).(chan error); s.waiters.Len() < waiterCount {
+		turn <- errHandshakeTimeout
 	}
 }

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	"sparsemerge/internal/platform/identity"
@@ -29,22 +31,37 @@ const (
 // ServeNode serves handler on address until ctx ends, and then closes every connection; clients retry elsewhere.
 // Every request has the idle timeouts and heartbeats of an exchange, and every upload can resume.
 func ServeNode(ctx context.Context, address string, credentials *identity.Credentials, handler http.Handler, logger *slog.Logger) error {
-	supervised := &supervisor{lifetime: ctx, handler: handler, identifyPeer: func(request *http.Request) identity.Peer { return credentials.IdentifyPeer(request.TLS) }}
-	server := newServer(ctx, credentials.GetServerTLS(), credentials.PublishRevocations(supervised), logger)
-	server.ConnState = func(connection net.Conn, state http.ConnState) {
-		if state == http.StateActive {
-			secured := connection.(*tls.Conn)
-			secured.NetConn().(*handshakeConnection).markEstablished()
-			credentials.TrackConnection(secured) // The handler refuses a client that is revoked already.
-		}
+	var descriptorLimit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptorLimit); err != nil {
+		return fmt.Errorf("read the limit on open files: %w", err)
 	}
-	listener, err := tcp.Listen(ctx, address)
+	socket, err := tcp.Listen(ctx, address)
 	if err != nil {
 		return fmt.Errorf("listen on %s: %w", address, err)
 	}
+	return serveListener(ctx, newListener(socket, int(min(descriptorLimit.Cur, math.MaxInt32))), credentials, handler, logger)
+}
+
+func serveListener(ctx context.Context, listener *listener, credentials *identity.Credentials, handler http.Handler, logger *slog.Logger) error {
+	ctx = context.WithValue(ctx, listenerKey{}, listener)
+	supervised := &supervisor{lifetime: ctx, handler: handler, identifyPeer: credentials.IdentifyPeer, memberQueue: listener.memberQueue}
+	server := newServer(ctx, credentials.GetServerTLS(), credentials.PublishRevocations(supervised), logger)
+	server.TLSConfig.GetConfigForClient = admitHandshake
+	server.ConnState = func(accepted net.Conn, state http.ConnState) {
+		secured := accepted.(*tls.Conn)
+		switch inner := secured.NetConn().(*connection); state {
+		case http.StateActive:
+			inner.isInHandshake.Store(false)
+			inner.setIdle(false)
+			credentials.TrackConnection(secured) // The handler refuses a client that is revoked already.
+		case http.StateIdle:
+			inner.setIdle(credentials.IdentifyPeer(new(secured.ConnectionState())).Role == identity.RoleMember)
+		default:
+		}
+	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.ServeTLS(newHandshakeListener(listener), "", ""); !errors.Is(err, http.ErrServerClosed) {
-		return fmt.Errorf("serve on %s: %w", address, err)
+	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve on %s: %w", listener.Addr(), err)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/wait"
 )
 
 // upload is the state of a resumable request. Its handler runs once, reads the bodies of all attempts as one, and answers
@@ -36,24 +38,24 @@ type supervisor struct {
 	// lifetime ends with the server.
 	lifetime     context.Context
 	handler      http.Handler
-	identifyPeer func(*http.Request) identity.Peer
+	identifyPeer func(*tls.ConnectionState) identity.Peer
+	memberQueue  wait.YieldQueue
 	// uploads maps each uploadKey to its *exchange.
 	uploads sync.Map
 }
 
 func (s *supervisor) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	id := request.Header.Get(protocol.HeaderUpload)
+	peer, id := s.identifyPeer(request.TLS), request.Header.Get(protocol.HeaderUpload)
 	if id == "" || request.ContentLength < 0 || !RequestsHeartbeat(request) {
-		(&exchange{attempt: newAttempt(writer, request, 0)}).serveRequest(request.Context(), s.handler, request)
+		(&exchange{attempt: newAttempt(writer, request, 0)}).serveRequest(s.setPriority(request.Context(), peer), s.handler, request)
 		return
 	}
-	peer := s.identifyPeer(request)
 	key := uploadKey{peer.Name, string(peer.MemberKey), request.Method, request.RequestURI, id}
 	offsetText := request.Header.Get(protocol.HeaderUploadOffset)
 	offset, err := strconv.ParseInt(offsetText, 10, 64)
 	current := newAttempt(writer, request, offset)
 	if err == nil && offset == 0 {
-		s.startUpload(key, current, request)
+		s.startUpload(s.setPriority(s.lifetime, peer), key, current, request)
 	} else if found, _ := s.uploads.Load(key); err != nil || found == nil || !found.(*exchange).resumeUpload(current, request) {
 		writer.Header().Set("Content-Type", "application/json")
 		writer.WriteHeader(protocol.CodeIncomplete.GetHTTPStatus())
@@ -62,8 +64,15 @@ func (s *supervisor) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	}
 }
 
-func (s *supervisor) startUpload(key uploadKey, first *attempt, request *http.Request) {
-	ctx, cancel := context.WithCancel(s.lifetime)
+func (s *supervisor) setPriority(ctx context.Context, peer identity.Peer) context.Context {
+	if peer.Role == identity.RoleMember {
+		return wait.WithLowPriority(ctx, s.memberQueue)
+	}
+	return ctx
+}
+
+func (s *supervisor) startUpload(ctx context.Context, key uploadKey, first *attempt, request *http.Request) {
+	ctx, cancel := context.WithCancel(ctx)
 	started := &exchange{attempt: first, upload: &upload{
 		size: request.ContentLength, startTime: time.Now(), ctx: ctx, cancel: cancel,
 		interrupted: make(chan struct{}), finished: make(chan struct{}),

@@ -21,6 +21,9 @@ import (
 // reloadInterval is how often a process looks for a renewed IdentityFile.
 const reloadInterval = time.Second
 
+// NodeProtocol is an ALPN value that no server selects. It lets a server tell other clients from members before the handshake.
+const NodeProtocol = "sparsemerge-node"
+
 // Credentials are the keys and certificates of a node, the operator or a monitor.
 type Credentials struct {
 	RevocationList
@@ -109,7 +112,7 @@ func (c *Credentials) GetClientTLS() *tls.Config {
 
 func (c *Credentials) newClientTLS() *tls.Config {
 	config := newTLSConfig()
-	config.RootCAs = c.roots
+	config.RootCAs, config.NextProtos = c.roots, append(config.NextProtos, NodeProtocol)
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.getCertificate(), nil }
 	return config
 }

@@ -1,14 +1,11 @@
 package consensus
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 // The command is on three of five disks. Two become undetectably old, and the third fills up before it stores the commit index.
@@ -148,14 +145,11 @@ func TestReadsResumeAfterTheLeaderRestartsWhileAllDisksAreFull(t *testing.T) {
 	s := newSimulator(1, 3)
 	leader, followers := s.startCluster(t)
 	for _, replica := range s.replicas {
-		replica.isDiskFull = true
+		replica.isDiskFull, replica.hasLogReserve = true, true
 	}
+	require.False(t, s.retryRequest(5*time.Second, followers[0], s.submitCommand))
 	require.True(t, s.retryRequest(scenarioTimeout, followers[0], s.submitRead))
 	leader.crashProcess(false)
 	leader.startProcess()
-	var err error
-	if !s.retryRequest(scenarioTimeout, followers[0], s.submitRead) {
-		err = errors.New("no read succeeded within scenarioTimeout")
-	}
-	knownbug.ExpectFailure(t, "While most coordinators' disks are full, a change of the leader stops `cluster backup` and `export`", err)
+	require.True(t, s.retryRequest(scenarioTimeout, followers[0], s.submitRead))
 }

@@ -94,6 +94,7 @@ type simulatedReplica struct {
 	marker           *WriteID
 	diskLatency      time.Duration
 	isDiskFull       bool
+	hasLogReserve    bool
 	isBlobVolumeHung bool
 	// processorDelay and blobLinkDelay are added to each task and to each blob transfer of this replica.
 	processorDelay, blobLinkDelay time.Duration
@@ -282,7 +283,7 @@ func (r *simulatedReplica) startWrite(write *Write) {
 	r.checkBlobs(write, "is writing")
 	r.currentWrite = write
 	r.scheduleWhileRunning(r.drawDiskLatency(), func() {
-		if r.currentWrite = nil; r.isDiskFull {
+		if r.currentWrite = nil; r.isDiskFull && !r.hasLogReserve {
 			r.core.CompleteWrite(ErrDiskFailed)
 			return
 		}

@@ -2,7 +2,8 @@
 // restart from an old or empty disk.
 //
 // The file is a version line followed by records. Each record is one consensus.Write and costs one fsync.
-// A write with a snapshot replaces the file atomically.
+// A write with a snapshot replaces the file atomically. The file has allocated space beyond its end, so that a replica with
+// a full disk can still vote and lead, which reads need.
 package wal
 
 import (
@@ -14,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/replica/consensus"
@@ -22,18 +24,23 @@ import (
 // versionLine covers the record format and the encodings of entries and snapshots.
 const versionLine = "sparsemerge raft log 1\n"
 
+// The reserve lasts for hours of elections and elapsed time. It is refilled once per reserveStep bytes.
+const reserveSize, reserveStep = 16 << 20, 1 << 20
+
 // Log is the open log of one replica. It is not safe for concurrent use.
 type Log struct {
 	path   string
 	id     uint64
 	marker *marker
-	// file is nil while the log does not exist or is being replaced.
+	// file is nil while the log does not exist or is damaged.
 	file *os.File
 	// retained is the valid start of a damaged file. The next write replaces the file, and until then the damage
 	// remains as evidence that the log is old.
 	retained []byte
 	// size is the end of the last complete record.
 	size int64
+	// reserveOffset is the size at which the reserve was last refilled.
+	reserveOffset int64
 	// writeID is that of the last write that reached the disk.
 	writeID consensus.WriteID
 }
@@ -81,11 +88,12 @@ func openLogWithReader(id uint64, dataDirectory, runtimeDirectory string, logger
 		log.retained = content[:log.size]
 		return log, state, nil
 	}
-	if discardedBytes := int64(len(content)) - log.size; discardedBytes > 0 {
+	discardedBytes := int64(len(content)) - log.size
+	if discardedBytes > 0 {
 		logger.Warn("discarding an incomplete or damaged end of the log", "path", log.path, "bytes", discardedBytes)
 	}
 	// The previous process may have ended before its fsync.
-	if err := errors.Join(log.openFile(), durable.SyncDirectory(dataDirectory)); err != nil {
+	if err := errors.Join(log.openFile(discardedBytes > 0), durable.SyncDirectory(dataDirectory)); err != nil {
 		return nil, state, fmt.Errorf("open %q: %w", log.path, err)
 	}
 	return log, state, nil
@@ -115,11 +123,21 @@ func (l *Log) replayRecords(content []byte, disk *consensus.Disk) error {
 	}
 }
 
-func (l *Log) openFile() (err error) {
+func (l *Log) openFile(hasDamagedEnd bool) (err error) {
 	if l.file, err = os.OpenFile(l.path, os.O_WRONLY, 0); err != nil {
 		return err
 	}
-	return errors.Join(l.file.Truncate(l.size), durable.SyncOpenFile(l.file))
+	if hasDamagedEnd { // Truncation also releases the reserve.
+		err = l.file.Truncate(l.size)
+	}
+	l.refillReserve()
+	return errors.Join(err, durable.SyncOpenFile(l.file))
+}
+
+// refillReserve may fail, because the disk is full or the file system cannot allocate space. The log works without a reserve.
+func (l *Log) refillReserve() {
+	_ = allocateSpace(l.file, l.size+reserveSize)
+	l.reserveOffset = l.size
 }
 
 // PersistWrite makes write durable and updates the marker. After an error, the next call must repeat the same write.
@@ -145,28 +163,40 @@ func (l *Log) writeRecord(write *consensus.Write) error {
 	case write.Snapshot == nil && l.retained != nil:
 		return l.replaceFile(slices.Concat(l.retained, record))
 	case write.Snapshot != nil || l.file == nil:
-		return l.replaceFile(append([]byte(versionLine), record...))
+		err := l.replaceFile(append([]byte(versionLine), record...))
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) || !l.isFileCurrent() {
+			return err
+		}
+		return l.appendRecord(record) // In a replay, the snapshot replaces the earlier records.
 	default:
 		return l.appendRecord(record)
 	}
 }
 
+// isFileCurrent is false if a failed replacement has already renamed its file.
+func (l *Log) isFileCurrent() bool {
+	opened, openedError := l.file.Stat()
+	named, namedError := os.Stat(l.path)
+	return openedError == nil && namedError == nil && os.SameFile(opened, named)
+}
+
 func (l *Log) replaceFile(content []byte) error {
-	if l.file != nil {
-		_ = l.file.Close() // every write to it has been synced
-		l.file = nil
-	}
 	if err := durable.WriteFile(l.path, content); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(l.path, os.O_WRONLY, 0)
-	if err == nil {
-		l.file, l.size, l.retained = file, int64(len(content)), nil
+	_ = l.file.Close() // It may be nil, and every write to it has been synced.
+	var err error
+	if l.file, err = os.OpenFile(l.path, os.O_WRONLY, 0); err == nil {
+		l.size, l.retained = int64(len(content)), nil
+		l.refillReserve()
 	}
 	return err
 }
 
 func (l *Log) appendRecord(record []byte) error {
+	if l.size >= l.reserveOffset+reserveStep {
+		l.refillReserve()
+	}
 	if _, err := l.file.WriteAt(record, l.size); err != nil {
 		return err
 	}

@@ -147,7 +147,7 @@ func TestFailedWriteCanBeRepeated(t *testing.T) {
 	write := newWrite(4, 1, 4)
 	require.NoError(t, log.file.Close())
 	require.Error(t, log.PersistWrite(write), "the log file fails")
-	require.NoError(t, log.openFile())
+	require.NoError(t, log.openFile(true))
 	require.NoError(t, os.RemoveAll(d.runtime))
 	require.ErrorContains(t, log.PersistWrite(write), "runtime marker")
 	require.NoError(t, os.Mkdir(d.runtime, 0o700))

@@ -2,6 +2,13 @@ package protocol
 
 import "time"
 
+const (
+	// AdaptiveHeartbeat is the value of HeaderHeartbeat with which a client accepts HeaderHeartbeatSeconds.
+	AdaptiveHeartbeat = "2"
+	// HeaderHeartbeatSeconds, in a heartbeat of a busy server, is the time until the next one.
+	HeaderHeartbeatSeconds = "Sparsemerge-Heartbeat-Seconds"
+)
+
 // Headers of a resumable upload, which must also request heartbeats.
 const (
 	// HeaderUpload is a random identifier that all attempts of the upload share.

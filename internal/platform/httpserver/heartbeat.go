@@ -1,0 +1,68 @@
+package httpserver
+
+import (
+	"net/http"
+	"runtime"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"sparsemerge/internal/format/protocol"
+)
+
+const (
+	// getHeartbeatDuration ends the heartbeats of a GET request, so that a hung disk does not block its client for ever.
+	// It exceeds the duration of a long poll.
+	getHeartbeatDuration = 40 * time.Second
+	// Each core sends at most one heartbeat per heartbeatSpacing, which takes about 2% of its time.
+	heartbeatSpacing         = 2 * time.Millisecond
+	maximumHeartbeatInterval = 10 * time.Second
+)
+
+// waitingCount is the number of this process's requests that receive heartbeats.
+var waitingCount atomic.Int64
+
+// RequestsHeartbeat reports whether the client of request receives heartbeats while the handler waits.
+func RequestsHeartbeat(request *http.Request) bool {
+	// net/http writes "100 Continue" from the goroutine that reads the body, which would race with a heartbeat.
+	return request.Header.Get(protocol.HeaderHeartbeat) != "" && request.Header.Get("Expect") == ""
+}
+
+func (e *exchange) startHeartbeats(request *http.Request) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	waitingCount.Add(1)
+	startTime, isGet, isAdaptive := time.Now(), request.Method == http.MethodGet, request.Header.Get(protocol.HeaderHeartbeat) == protocol.AdaptiveHeartbeat
+	e.heartbeat = time.AfterFunc(protocol.HeartbeatInterval, func() {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		if e.isResponding || isGet && time.Since(startTime) >= getHeartbeatDuration {
+			return
+		}
+		writer, interval := e.attempt.writer, protocol.HeartbeatInterval
+		if e.upload != nil {
+			writer.Header().Set(protocol.HeaderUploadOffset, strconv.FormatInt(e.receivedBytes.Load(), 10))
+			defer writer.Header().Del(protocol.HeaderUploadOffset)
+		}
+		if needed := time.Duration(waitingCount.Load()) * heartbeatSpacing / time.Duration(runtime.GOMAXPROCS(0)); isAdaptive && needed > interval {
+			interval = min(needed, maximumHeartbeatInterval)
+			writer.Header().Set(protocol.HeaderHeartbeatSeconds, strconv.FormatFloat(interval.Seconds(), 'f', 3, 64))
+			defer writer.Header().Del(protocol.HeaderHeartbeatSeconds)
+		}
+		_ = e.attempt.controller.SetWriteDeadline(time.Now().Add(writeIdleTimeout)) // It fails only on a closed connection.
+		writer.WriteHeader(http.StatusProcessing)
+		e.heartbeat.Reset(interval)
+	})
+}
+
+// startResponse ends the heartbeats, and returns the attempt that receives the response.
+func (e *exchange) startResponse() *attempt {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !e.isResponding && e.heartbeat != nil {
+		e.heartbeat.Stop()
+		waitingCount.Add(-1)
+	}
+	e.isResponding = true
+	return e.attempt
+}

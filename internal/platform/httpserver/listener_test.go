@@ -1,0 +1,102 @@
+package httpserver
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/tcp"
+	"sparsemerge/internal/platform/wait"
+)
+
+func TestNewestHandshakeIsServedFirstAndOldOnesExpire(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		stack, results := &handshakeStack{activeCount: 1}, make(chan string, 4)
+		for index := range cap(results) {
+			go func() { results <- fmt.Sprint(index, stack.waitForTurn() == nil) }()
+			time.Sleep(handshakeWaitTimeout * 2 / 7)
+		}
+		stack.passTurn(1)
+		synctest.Wait()
+		require.Equal(t, []string{"0 false", "3 true", "2 true", "1 true"}, []string{<-results, <-results, <-results, <-results})
+		require.Zero(t, stack.activeCount)
+	})
+}
+
+func TestOtherGoroutinesRunBeforeABurstWithLowPriority(t *testing.T) {
+	const burstSize = 2000
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	ctx := wait.WithLowPriority(t.Context(), wait.NewYieldQueue())
+	var finishedCount atomic.Int32
+	var burst sync.WaitGroup
+	for range burstSize {
+		burst.Go(func() {
+			wait.YieldProcessor(ctx)
+			finishedCount.Add(1)
+		})
+	}
+	for range 10 { // Each call waits for all runnable goroutines, as each step of a Raft message does.
+		runtime.Gosched()
+	}
+	require.Less(t, finishedCount.Load(), int32(burstSize/10))
+	burst.Wait()
+}
+
+func TestMembersLeaveConnectionsToNodesAndToEachOther(t *testing.T) {
+	const connectionLimit = 4
+	directory := t.TempDir()
+	authority, err := identity.CreateAuthority(t.TempDir())
+	require.NoError(t, err)
+	require.NoError(t, authority.IssueCredentials(directory, identity.Subject{Role: identity.RoleCoordinator, Name: "coordinator-1", Hosts: []string{"127.0.0.1"}, Lifetime: time.Hour}))
+	credentials, err := identity.LoadCredentials(directory)
+	require.NoError(t, err)
+	memberTLS, err := identity.NewMemberTLS(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), credentials.AuthorityDigest, identity.RoleCoordinator)
+	require.NoError(t, err)
+	socket, err := tcp.Listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	shortages := make(chan bool)
+	go func() {
+		_ = serveListener(t.Context(), newListener(socket, connectionLimit*3/2), credentials, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/wait" {
+				shortages <- IsShortOfConnections(request.Context())
+				<-request.Context().Done()
+			}
+		}), slog.New(slog.DiscardHandler))
+	}()
+	// sendRequest opens a connection and leaves it open.
+	sendRequest := func(ctx context.Context, config *tls.Config, path string) error {
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+socket.Addr().String()+path, nil)
+		response, err := (&http.Transport{TLSClientConfig: config.Clone()}).RoundTrip(request)
+		if err == nil {
+			_, _ = io.Copy(io.Discard, response.Body)
+			err = response.Body.Close()
+		}
+		return err
+	}
+	for range 3 * connectionLimit {
+		require.NoError(t, sendRequest(t.Context(), memberTLS, "/"), "a new connection replaces an idle one")
+		time.Sleep(10 * time.Millisecond) // The server marks a connection as idle after its response.
+	}
+	var isShort bool
+	for range connectionLimit {
+		go func() { _ = sendRequest(t.Context(), memberTLS, "/wait") }()
+		isShort = <-shortages
+	}
+	require.True(t, isShort)
+	require.Error(t, sendRequest(t.Context(), memberTLS, "/"))
+	require.NoError(t, sendRequest(t.Context(), credentials.GetClientTLS(), "/"))
+}
