@@ -108,9 +108,13 @@ func (e *exchange) countTransfer(byteCount int) {
 	}
 }
 
-// FlushError serves http.ResponseController, like the next two methods.
+// FlushError serves http.ResponseController, like the next three methods.
 func (e *exchange) FlushError() error {
 	return e.extendWriteDeadline(e.startResponse()).controller.Flush()
+}
+
+func (e *exchange) EnableFullDuplex() error {
+	return e.getAttempt().controller.EnableFullDuplex()
 }
 
 func (e *exchange) SetWriteDeadline(deadline time.Time) error {
