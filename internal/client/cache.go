@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	probeStallTimeout = 10 * time.Second
 	// cacheStallTimeout applies to the first cache of a download, and doubles with each further one.
 	cacheStallTimeout = time.Second
 	// firstProbeTimeout is how long after the start of a cache's first probe a download waits for its result. Without that
@@ -68,7 +69,7 @@ func (c *Client) probeCache(ctx context.Context, address string, state *cacheSta
 	defer state.endFirstProbe()
 	probe := newRequest(protocol.RouteCacheIndex)
 	probe.isForCache = true
-	if err := c.callReplica(ctx, address, streamStallTimeout, probe, func([]byte) error { return nil }); err != nil {
+	if err := c.callReplica(ctx, address, probeStallTimeout, probe, func([]byte) error { return nil }); err != nil {
 		slog.Debug("the download cache is not usable", "address", address, "error", err)
 		return
 	}

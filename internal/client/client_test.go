@@ -207,7 +207,7 @@ func TestCoordinateMapDownloadContinuesAndVerifiesItsFile(t *testing.T) {
 
 func TestRouteThatEveryReplicaLacksIsNotRetriedForever(t *testing.T) {
 	coordinators := startReplicas(t, 0, func(_ int64, writer http.ResponseWriter, request *http.Request) { http.NotFound(writer, request) })
-	_, err := coordinators.OpenWeights(t.Context(), protocol.RunID{}, 0, 1)
+	_, err := coordinators.OpenDownload(t.Context(), protocol.RunID{}, protocol.BlobReference{Size: 1})
 	require.ErrorIs(t, err, client.ErrUnknownRoute)
 }
 

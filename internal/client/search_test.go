@@ -107,7 +107,7 @@ func TestSlowDownloadKeepsItsStallTimeoutAlthoughViewsAreFast(t *testing.T) {
 		return 15 * time.Second, true
 	}
 	runSimulation(t, 3, replicas, func(ctx context.Context, t *testing.T, coordinators *client.Client) {
-		body, err := coordinators.OpenWeights(ctx, protocol.RunID{}, 0, 1)
+		body, err := coordinators.OpenDownload(ctx, protocol.RunID{}, protocol.BlobReference{Size: 1})
 		require.NoError(t, err)
 		require.NoError(t, body.Close())
 	})

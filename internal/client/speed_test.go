@@ -111,23 +111,6 @@ func TestMemberLeavesACoordinatorThatDelaysItsDownloads(t *testing.T) {
 	require.NotEqual(t, initialAddress, getServingAddress(t, member))
 }
 
-func TestMemberStaysOnACoordinatorThatSendsALargeStreamLateButFast(t *testing.T) {
-	t.Parallel()
-	member, initialAddress := startMember(t, func(_ bool, writer http.ResponseWriter, _ *http.Request) {
-		for range 35 {
-			writer.WriteHeader(http.StatusProcessing)
-			time.Sleep(100 * time.Millisecond)
-		}
-		_, _ = writer.Write(make([]byte, 4<<20)) // A delta prefix has no Content-Length.
-	})
-	body, err := member.OpenDeltaPrefix(t.Context(), protocol.RunID{}, 1, 1)
-	require.NoError(t, err)
-	_, err = io.Copy(io.Discard, body)
-	require.NoError(t, err)
-	require.NoError(t, body.Close())
-	require.Equal(t, initialAddress, getServingAddress(t, member))
-}
-
 func TestMemberLeavesASlowCache(t *testing.T) {
 	t.Parallel()
 	content, _ := createDelta()

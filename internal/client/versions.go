@@ -73,15 +73,33 @@ func (c *Client) GetPlan(ctx context.Context, run protocol.RunID, version uint32
 	return c.requestPlan(ctx, run, version, from, url.Values{})
 }
 
+// GetCompressedPlan is GetPlan, but may name a compressed checkpoint.
+func (c *Client) GetCompressedPlan(ctx context.Context, run protocol.RunID, version uint32, from *uint32) (protocol.DownloadPlan, error) {
+	return c.requestPlan(ctx, run, version, from, url.Values{protocol.QueryCompressed: {"true"}})
+}
+
 func (c *Client) requestPlan(ctx context.Context, run protocol.RunID, version uint32, from *uint32, query url.Values) (protocol.DownloadPlan, error) {
-	message := newRequest(protocol.RoutePlan, run, version)
+	return callJSON[protocol.DownloadPlan](ctx, c, addHeldVersion(newRequest(protocol.RoutePlan, run, version), from, query), nil)
+}
+
+// GetPreviewStep returns the first step to the newest preview for a holder of the preview of *from, or of nothing if from is nil.
+func (c *Client) GetPreviewStep(ctx context.Context, run protocol.RunID, from *uint32) (protocol.PreviewStep, error) {
+	return callJSON[protocol.PreviewStep](ctx, c, addHeldVersion(newRequest(protocol.RoutePreviewPlan, run), from, url.Values{}), nil)
+}
+
+func addHeldVersion(message request, from *uint32, query url.Values) request {
 	if from != nil {
 		query.Set("from", fmt.Sprint(*from))
 	}
 	if len(query) > 0 {
 		message.path += "?" + query.Encode()
 	}
-	return callJSON[protocol.DownloadPlan](ctx, c, message, nil)
+	return message
+}
+
+// OpenDownload streams the blob of a preview step or a compressed checkpoint. The last Read fails if its digest differs.
+func (c *Client) OpenDownload(ctx context.Context, run protocol.RunID, blob protocol.BlobReference) (io.ReadCloser, error) {
+	return c.openDownload(ctx, newRequest(protocol.RouteDownload, run, blob.Digest), blob)
 }
 
 // OpenDelta streams the delta of manifest. The last Read fails if the digest differs from the manifest's.
@@ -91,5 +109,8 @@ func (c *Client) OpenDelta(ctx context.Context, manifest protocol.Manifest) (io.
 
 // OpenCheckpoint streams the checkpoint of plan. The last Read fails if the digest differs from the plan's.
 func (c *Client) OpenCheckpoint(ctx context.Context, run protocol.RunID, plan protocol.DownloadPlan) (io.ReadCloser, error) {
+	if plan.IsCompressed {
+		return c.OpenDownload(ctx, run, plan.Checkpoint)
+	}
 	return c.openDownload(ctx, newRequest(protocol.RouteCheckpoint, run, plan.BaseVersion), plan.Checkpoint)
 }

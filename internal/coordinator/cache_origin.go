@@ -30,17 +30,15 @@ const (
 // listDownloads returns the blobs of run that members may download, and so caches may serve.
 func listDownloads(run *round.Run) []digest.Digest {
 	blobs := []digest.Digest{run.CoordinateMap}
-	for _, references := range []map[uint32]protocol.BlobReference{run.Retained.Deltas, run.Retained.Checkpoints} {
-		for _, reference := range references {
-			blobs = append(blobs, reference.Digest)
-		}
+	for _, reference := range run.ListDownloads() {
+		blobs = append(blobs, reference.Digest)
 	}
 	return blobs
 }
 
 // getNewestDownload returns the blob that every cache fetches as soon as it is published, or a zero digest.
 func getNewestDownload(run *round.Run) digest.Digest {
-	return run.Retained.Deltas[run.GetVersion()].Digest
+	return run.GetRoundDownload(run.GetVersion()).Digest
 }
 
 func invalidatesMemberKey(command *round.Command) bool {

@@ -3,15 +3,12 @@ package coordinator
 import (
 	"context"
 	"encoding/binary"
-	"io"
 	"net/http"
 	"slices"
 	"strconv"
 
 	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/coordinator/round"
-	"sparsemerge/internal/format/codec"
-	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
 )
@@ -93,31 +90,13 @@ func (c *coordinator) copyPublishedSegment(ctx context.Context, id protocol.RunI
 	return version, values, err
 }
 
+// handleDeltaPrefix answers with the whole delta, which has every prefix.
 func (c *coordinator) handleDeltaPrefix(call *apiCall) (any, error) {
-	var name digest.Digest
-	var length int
-	if err := c.readRequestedVersion(call, func(run *round.Run, version uint32) (err error) {
-		if name = run.Retained.Deltas[version].Digest; name.IsZero() {
-			return protocol.NewRefusal(protocol.CodeGone, "version %d has no retained delta", version)
-		}
-		length, err = parseQueryInteger(call.request, "length", 1, run.ParameterCount)
+	if err := c.readRequestedVersion(call, func(run *round.Run, _ uint32) error {
+		_, err := parseQueryInteger(call.request, "length", 1, run.ParameterCount)
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	file, err := c.node.OpenBlob(call.request.Context(), name)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	prefix, err := codec.CutDelta(file, length)
-	if err == nil {
-		prefix, err = codec.TrimDelta(prefix, length)
-	}
-	if err != nil {
-		return nil, err
-	}
-	call.response.Header().Set("Content-Type", "application/octet-stream")
-	_, _ = io.Copy(call.response, prefix) // The client detects a truncated delta.
-	return nil, nil                       //nolint:nilnil // The response is written.
+	return c.handleDelta(call)
 }

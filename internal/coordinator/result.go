@@ -149,5 +149,15 @@ func (w *evaluationWait) addPoll(interval time.Duration, run *round.Run, readine
 		}
 		isOver = isOver && (reports.HasVoted(member, run.GetVersion()) || w.elapsed >= w.lastAttached[member]+delay)
 	}
-	return isOver || w.elapsed >= max(minimumEvaluationTimeout, run.GetDeadline())
+	return isOver || w.elapsed >= max(minimumEvaluationTimeout, run.GetDeadline())+computeExactDownloadTime(run)
+}
+
+// computeExactDownloadTime returns what a voter on the slowest link needs to replace its previews: the last version, and the
+// best one as a checkpoint and as many bytes of deltas.
+func computeExactDownloadTime(run *round.Run) time.Duration {
+	const checkpointCount, bitsPerParameter = 3, 32
+	if len(run.Retained.Previews) == 0 {
+		return 0
+	}
+	return protocol.ConvertSeconds(checkpointCount * bitsPerParameter * float64(run.ParameterCount) / (1e6 * run.Settings.SlowestLinkMbit))
 }

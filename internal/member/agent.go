@@ -87,19 +87,13 @@ type agent struct {
 	verifiedVersion atomic.Pointer[heldVersion]
 	// verifiedMapRun is the run whose coordinate map this process has verified.
 	verifiedMapRun atomic.Pointer[protocol.RunID]
-	isFarBehind    atomic.Bool
-	// needsLongerRounds makes rounds wait for a member that is still catching up.
-	needsLongerRounds atomic.Bool
-	download          atomic.Pointer[DownloadProgress]
-	changes           wait.Broadcaster
+	download       atomic.Pointer[DownloadProgress]
+	changes        wait.Broadcaster
 	// readinessChanges wakes only pollView and waitForEvaluations, so a failing catch-up does not cut its own retry interval short.
 	readinessChanges wait.Broadcaster
 
-	// localTime is the time in which downloadView has not waited for the cluster. runMutex guards it and link.
-	localTime stopwatch
-	link      linkState
-	trainer   trainerActivity
-	planner   schedule.Planner
+	trainer trainerActivity
+	planner schedule.Planner
 	// trainingEnd is when the trainer should submit the delta of the task that this process issued last.
 	trainingEnd atomic.Pointer[time.Time]
 

@@ -89,7 +89,7 @@ func TestStartIsTheVersionPlusTheStepAhead(t *testing.T) {
 	m.startAgent()
 	m.trainRounds(1)
 	task := m.waitForTask()
-	expected := readVector(t, task.VersionPath)
+	expected := readVector(t, task.VersionPath+task.PreviewPath)
 	for index, value := range m.readLedger().Residual {
 		expected[index] += value / 8
 	}

@@ -1,188 +1,179 @@
 package member_test
 
 import (
-	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
-	"sparsemerge/internal/platform/wait"
 )
 
 const (
 	catchUpParameterCount = 1_000_000
 	denseSize             = 4 * catchUpParameterCount
 	bytesPerMegabit       = 125_000
-	// downloadLimit, in dense sizes, is what the slowest link of the reference consortium carries in 10 of the promised 15 minutes.
-	downloadLimit = 2.34
 	// shortestTrainingSeconds gives rounds that last only their transfers. With 0, the leader derives a longer time.
 	shortestTrainingSeconds = 0.001
 )
 
-// catchUpFixture is a run whose members upload without pause, and one more member on a throttled link.
+// catchUpFixture is a run that one member advances, and another member behind a proxy whose agent has not started.
 type catchUpFixture struct {
 	*testCluster
-	proxy     *testProxy
-	returning *testMember
-	others    []*testMember
+	proxy            *testProxy
+	returning, other *testMember
 }
 
-func startCatchUp(t *testing.T, trainingSeconds, slowestLinkMbit float64, limitLink func(*testProxy)) *catchUpFixture {
-	if testing.Short() {
-		t.Skip("a throttled link takes tens of seconds")
-	}
+// startCatchUp retains so few deltas that only previews can bring a member back. Its updates are as dense as the sums of a large round.
+func startCatchUp(t *testing.T) *catchUpFixture {
 	f := &catchUpFixture{testCluster: startCluster(t), proxy: startProxy(t)}
-	limitLink(f.proxy)
-	f.parameterCount, f.returning = catchUpParameterCount, f.joinMember("firm 0", f.proxy.URL)
-	for _, name := range []string{"firm 1", "firm 2", "firm 3", "firm 4"} {
-		other := f.joinMember(name, "")
-		other.startAgent()
-		f.others = append(f.others, other)
-	}
+	f.parameterCount, f.returning, f.other = catchUpParameterCount, f.joinMember("firm 0", f.proxy.URL), f.joinMember("firm 1", "")
 	f.createRun(func(settings *protocol.RunSettings) {
-		settings.QuorumPercent, settings.TrainingSeconds, settings.SlowestLinkMbit, settings.Learning.Compression = 80, trainingSeconds, slowestLinkMbit, 50
+		settings.QuorumPercent, settings.TrainingSeconds, settings.SlowestLinkMbit = 50, shortestTrainingSeconds, 1000
+		settings.CheckpointInterval, settings.VersionRetention, settings.PayloadRetention = 2, 2, 2
+		settings.Learning.PartitionPeriod, settings.Learning.StepRatio = 4, 0.3
 	})
-	for range 3 {
-		for _, other := range f.others {
-			other.submitDelta(other.waitForTask())
-		}
-	}
-	f.returning.startAgent()
-	go func() { // Rounds wait only for a member with a trainer.
-		for wait.SleepForDuration(t.Context(), pollInterval) {
-			if f.returning.pollTask(waitTimeout) != nil {
-				return
-			}
-		}
-	}()
+	f.other.startAgent()
 	return f
 }
 
 func (f *catchUpFixture) getStatus() member.Status {
-	status := f.returning.waitForStatus("the agent answers", func(member.Status) bool { return true })
-	require.Less(f.t, float64(status.BytesReceived)/denseSize, downloadLimit)
-	return status
+	return f.returning.waitForStatus("the agent answers", func(member.Status) bool { return true })
 }
 
-// trainUntil keeps the rounds going until the returning member's status meets condition. A busy machine gets
-// minimumRoundCount rounds, however long they take.
-func (f *catchUpFixture) trainUntil(description string, condition func(member.Status) bool) (status member.Status) {
-	const minimumRoundCount = 60
-	deadline, lastVersion := time.Now().Add(waitTimeout), f.getVersion()+minimumRoundCount
-	for isMet := false; !isMet; {
-		version := f.getVersion()
-		require.True(f.t, time.Now().Before(deadline) || version < lastVersion, "timeout while waiting until %s", description)
-		waitUntil(f.t, description+" or the round ends", func() bool {
-			for _, other := range f.others {
-				status = f.getStatus()
-				if isMet = condition(status); isMet {
-					return true
-				}
-				if task := other.pollTask(pollInterval); task != nil {
-					other.submitDelta(task)
-				}
-			}
-			return f.getVersion() > version
+// advanceRun publishes roundCount versions. It leaves the cluster time for each keyframe, which real rounds do.
+func (f *catchUpFixture) advanceRun(roundCount int) (version uint32, differenceBytes int64) {
+	for range roundCount {
+		f.other.trainRounds(1)
+		version = f.other.waitForTask().Version
+		differenceBytes += f.other.getManifest(version).Preview.Difference.Size
+		waitUntil(f.t, "the keyframe is recent", func() bool {
+			step, err := f.Operator.Client.GetPreviewStep(f.t.Context(), f.run, nil)
+			return err == nil && step.Version+4 > version
 		})
 	}
-	f.t.Logf("%s: %.3f times the dense size at version %d", description, float64(status.BytesReceived)/denseSize, f.getVersion())
-	return status
+	return version, differenceBytes
 }
 
-func TestCatchUpOnTheSlowestLinkStaysWithinTheLimitInTheShortestRounds(t *testing.T) {
+// measureCatchUp starts the agent, and returns the bytes that it needs for the preview of version.
+func (f *catchUpFixture) measureCatchUp(previousBytes int64, version uint32) int64 {
+	f.returning.startAgent()
+	status := f.returning.waitForStatus("the member has caught up", func(status member.Status) bool { return status.Version == version })
+	f.returning.checkVector(f.returning.waitForVector(version, false))
+	require.NoError(f.t, f.returning.agent.StopProcess())
+	return status.BytesReceived - previousBytes
+}
+
+func TestNewAndReturningMembersFetchNeitherFloat32NorEachRound(t *testing.T) {
 	t.Parallel()
-	f := startCatchUp(t, shortestTrainingSeconds, 2, func(proxy *testProxy) { proxy.downloadLimiter.SetLimit(2 * bytesPerMegabit) })
-	// downloadLimit bounds the time only if the download never pauses, and few rounds follow it.
-	caughtUp := f.trainUntil("the member has caught up", func(status member.Status) bool {
-		require.NotContains(t, status.LastError, "downloads pause")
-		return status.TaskID != ""
-	})
-	f.trainUntil("the member is saved", func(status member.Status) bool {
-		require.Less(t, status.Round, caughtUp.Round+10)
-		if task := f.returning.pollTask(10 * pollInterval); task != nil {
-			f.returning.submitDelta(task)
-		}
-		return status.LastSavedRound > 0
-	})
+	f := startCatchUp(t)
+	version, _ := f.advanceRun(5)
+	newBytes := f.measureCatchUp(0, version)
+	require.Less(t, newBytes, int64(denseSize/4))
+	version, differenceBytes := f.advanceRun(16)
+	returningBytes := f.measureCatchUp(newBytes, version)
+	t.Logf("new member: %d bytes; after 16 rounds of %d bytes in all: %d", newBytes, differenceBytes, returningBytes)
+	require.Less(t, returningBytes, min(differenceBytes/2, newBytes))
 }
 
-// The link carries a third of a delta per round, however long this machine takes for a round.
-func TestLinkSlowerThanTheDeltasIsReportedAndGetsTheLastVersion(t *testing.T) {
+// Each round ends once the link has carried its bytes, so the speed of the machine does not matter.
+func TestMemberWhoseLinkCarriesHalfOfEachDifferenceStaysWithin24Versions(t *testing.T) {
 	t.Parallel()
-	f := startPausedMember(t)
-	version, reported := f.getVersion(), f.getStatus()
-	f.proxy.downloadAllowance.Store(unlimitedAllowance) // The agent probes the link only in a later round.
-	later := f.trainUntil("5 rounds have passed", func(status member.Status) bool {
-		require.Nil(t, status.Download)
-		if f.getVersion() > version {
-			f.proxy.downloadAllowance.Store(0) // A download would now be stuck, and so be seen.
-		}
-		return f.getVersion() >= version+5
-	})
-	require.Less(t, later.BytesReceived-reported.BytesReceived, int64(denseSize/20))
-	f.proxy.downloadAllowance.Store(unlimitedAllowance)
-	f.controlRun(protocol.ActionStop)
-	f.returning.checkVersion(f.returning.waitForTask())
-	require.Less(t, float64(f.getStatus().BytesReceived)/denseSize, 1.25)
-}
-
-// transferSample is the number of bytes that the proxy had forwarded to the member at one time.
-type transferSample struct {
-	time      time.Time
-	byteCount int64
-}
-
-// computePeakMbit returns the highest throughput in the intervals that can be the agent's last measurement: those of at
-// least minimumMeasurementSeconds that end within that time of the last sample.
-func computePeakMbit(samples []transferSample) (peakMbit float64) {
-	const minimumMeasurementSeconds = 5
-	for index, last := range samples {
-		if samples[len(samples)-1].time.Sub(last.time).Seconds() > minimumMeasurementSeconds {
-			continue
-		}
-		for _, first := range samples[:index] {
-			if seconds := last.time.Sub(first.time).Seconds(); seconds >= minimumMeasurementSeconds {
-				peakMbit = max(peakMbit, float64(last.byteCount-first.byteCount)/bytesPerMegabit/seconds)
-			}
-		}
+	f := startCatchUp(t)
+	version, _ := f.advanceRun(1)
+	f.returning.startAgent()
+	f.returning.waitForStatus("the member has joined", func(status member.Status) bool { return status.Version == version })
+	f.proxy.downloadAllowance.Store(0)
+	for range 40 {
+		version, differenceBytes := f.advanceRun(1)
+		f.proxy.downloadAllowance.Add(differenceBytes/2 + 4000) // Views and manifests are large beside this small adapter.
+		status := f.returning.waitForStatus("the allowance is used", func(status member.Status) bool {
+			return f.proxy.downloadAllowance.Load() <= 0 || status.Version == version
+		})
+		require.LessOrEqual(t, version, status.Version+24)
 	}
-	return peakMbit
 }
 
-func TestReportedLinkSpeedAdmitsASlowMember(t *testing.T) {
+func TestSlowLinkIsReportedAndGetsTheExactLastVersion(t *testing.T) {
 	t.Parallel()
 	const linkMbit = 1
-	f := startCatchUp(t, 0, 1000, func(proxy *testProxy) { proxy.downloadLimiter.SetLimit(linkMbit * bytesPerMegabit) })
-	var requiredMbit float64
-	var version uint32
-	var samples []transferSample
-	grantedBytes := int64(unlimitedAllowance)
-	status := f.trainUntil("the operator is told", func(member.Status) bool {
-		// The link carries about 3/4 of a delta in a planned round. The allowance keeps it there in a busy machine's longer rounds.
-		if newest := f.getVersion(); newest > version {
-			version = newest
-			allowance := f.returning.getManifest(version).Delta.Size * 3 / 4
-			grantedBytes += allowance - f.proxy.downloadAllowance.Swap(allowance)
-		}
-		samples = append(samples, transferSample{time.Now(), grantedBytes - f.proxy.downloadAllowance.Load()})
-		clusterStatus, err := f.Operator.Client.GetStatus(t.Context())
-		require.NoError(t, err)
-		requiredMbit = clusterStatus.Members[0].RequiredLinkMbit
-		return requiredMbit > 0
+	f := startCatchUp(t)
+	f.advanceRun(1)
+	f.proxy.downloadLimiter.SetLimit(linkMbit * bytesPerMegabit)
+	f.returning.startAgent()
+	for status := f.getStatus(); !strings.Contains(status.LastError, "lower slowest_link_mbit"); status = f.getStatus() {
+		version, _ := f.advanceRun(1)
+		require.Less(t, version, uint32(300))
+	}
+	require.Less(t, f.getStatus().RequiredLinkMbit, 1.2*linkMbit)
+	waitUntil(t, "the operator is told", func() bool {
+		f.advanceRun(1)
+		status, err := f.Operator.Client.GetStatus(t.Context())
+		return err == nil && status.Members[0].RequiredLinkMbit > 0
 	})
-	f.proxy.downloadAllowance.Store(unlimitedAllowance)
-	measuredMbit := computePeakMbit(samples)
-	require.Less(t, requiredMbit, 1.2*min(measuredMbit, linkMbit))
-	require.Contains(t, status.LastError, fmt.Sprintf("lower slowest_link_mbit to %g", requiredMbit))
-	t.Logf("a link of %.3g Mbit/s asks for %g", measuredMbit, requiredMbit)
-	run, err := f.Operator.WaitForRun(t.Context(), f.run)
+	f.proxy.downloadLimiter.SetLimit(1000 * bytesPerMegabit)
+	f.controlRun(protocol.ActionStop)
+	var task *member.Task
+	waitUntil(t, "the run has finished", func() bool { task = f.returning.waitForTask(); return task.State == member.TaskFinished })
+	require.Empty(t, task.PreviewPath)
+	f.returning.checkVersion(task)
+}
+
+func TestOnlyATrainerThatTakesPreviewsGetsThem(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(nil)
+	m.startAgent()
+	for _, takesPreviews := range []bool{true, false, true} {
+		m.trainer.TakesPreviews = takesPreviews
+		m.trainRounds(2)
+		task := m.waitForTask()
+		require.Equal(t, takesPreviews, task.VersionPath == "")
+		require.Equal(t, takesPreviews, task.PreviewPath != "")
+		m.checkVersion(task)
+	}
+	m.trainer.TakesPreviews = false
+	exact := m.waitForVector(cluster.getVersion(), false)
+	require.False(t, exact.IsPreview)
+	m.checkVector(exact)
+	m.checkConservation()
+}
+
+func TestMemberFollowsARunThatStopsAndResumesItsPreviews(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(nil)
+	m.startAgent()
+	for _, ratio := range []float64{0, 3} {
+		m.trainRounds(1)
+		run, err := cluster.Operator.WaitForRun(t.Context(), cluster.run)
+		require.NoError(t, err)
+		settings := run.Settings
+		settings.Learning.PreviewRatio = ratio
+		_, err = cluster.Operator.UpdateRun(t.Context(), run, settings)
+		require.NoError(t, err)
+		m.trainRounds(3)
+		require.Equal(t, ratio > 0, m.waitForTask().PreviewPath != "")
+	}
+}
+
+func TestRestartedAgentReplaysItsPreviewAndReplacesADamagedOne(t *testing.T) {
+	t.Parallel()
+	f := startCatchUp(t)
+	f.returning.trainer.Mode = member.ModePipelined
+	version, _ := f.advanceRun(1)
+	f.measureCatchUp(0, version)
+	version, _ = f.advanceRun(3)
+	receivedBytes := f.measureCatchUp(0, version)
+	require.Less(t, f.measureCatchUp(receivedBytes, version), int64(50_000))
+	paths, err := filepath.Glob(filepath.Join(f.returning.directory, "tensors", "*version_delta*"))
 	require.NoError(t, err)
-	settings := run.Settings
-	settings.SlowestLinkMbit = requiredMbit
-	_, err = f.Operator.UpdateRun(t.Context(), run, settings)
-	require.NoError(t, err)
-	f.trainUntil("the member has caught up", func(status member.Status) bool { return status.TaskID != "" })
+	require.Len(t, paths, 3)
+	require.NoError(t, os.WriteFile(paths[1], []byte("[1]\n"), 0o600))
+	f.measureCatchUp(0, version)
 }

@@ -30,7 +30,7 @@ func TestWithdrawalDiscardsTheResidualAndTheOpenTask(t *testing.T) {
 		m.writeMemberFile(fileName, "acme\n")
 		require.Equal(t, protocol.CodeConflict, protocol.GetCode(m.trainer.SubmitDelta(t.Context(), task, 1)))
 		task = m.waitForTask()
-		require.Equal(t, task.VersionPath, task.StartPath)
+		require.Equal(t, task.VersionPath+task.PreviewPath, task.StartPath)
 		require.NoFileExists(t, task.ResultPath)
 
 		clear(m.deltaSeeds)

@@ -5,79 +5,55 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"sync/atomic"
 
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
 
-// DownloadProgress describes the download in progress. A whole version counts 4 bytes per parameter, before compression.
+// DownloadProgress describes the download in progress.
 type DownloadProgress struct {
 	Name          string `json:"name"`
 	ReceivedBytes int64  `json:"received_bytes"`
 	TotalBytes    int64  `json:"total_bytes"`
 }
 
-func (a *agent) setVersionProgress(version uint32, receivedBytes, totalBytes int64) {
-	a.download.Store(&DownloadProgress{Name: fmt.Sprintf("version %d", version), ReceivedBytes: receivedBytes, TotalBytes: totalBytes})
-}
-
-// versionSource is a model.CatchUpSource that remembers its last manifest, which three steps of an ordinary round need.
+// versionSource is a model.PreviewSource that takes compressed checkpoints, and reports the progress of its downloads.
 type versionSource struct {
 	*client.Client
-	// checkLink, if set, can end a download at each new manifest.
-	checkLink func(protocol.Manifest) error
-	// localTime, if set, is stopped while the source waits for the cluster.
-	localTime *stopwatch
-	manifest  protocol.Manifest
-	digest    digest.Digest
+	progress *atomic.Pointer[DownloadProgress]
 }
 
-// timedReader stops localTime during each Read.
-type timedReader struct {
-	io.ReadCloser
-	localTime *stopwatch
+func (a *agent) getVersionSource() versionSource { return versionSource{a.cluster, &a.download} }
+
+func (s versionSource) GetPlan(ctx context.Context, run protocol.RunID, version uint32, from *uint32) (protocol.DownloadPlan, error) {
+	return s.GetCompressedPlan(ctx, run, version, from)
 }
 
-func (r timedReader) Read(buffer []byte) (int, error) {
-	defer r.localTime.suspendCounting()()
-	return r.ReadCloser.Read(buffer)
+func (s versionSource) OpenDelta(ctx context.Context, manifest protocol.Manifest) (io.ReadCloser, error) {
+	reader, err := s.Client.OpenDelta(ctx, manifest)
+	return s.reportProgress(reader, fmt.Sprint("version ", manifest.Version), manifest.Delta), err
 }
 
-func (s *versionSource) openTimedReader(open func() (io.ReadCloser, error)) (io.ReadCloser, error) {
-	defer s.localTime.suspendCounting()()
-	reader, err := open()
-	if err != nil {
-		return nil, err
-	}
-	return timedReader{reader, s.localTime}, nil
+func (s versionSource) OpenCheckpoint(ctx context.Context, run protocol.RunID, plan protocol.DownloadPlan) (io.ReadCloser, error) {
+	reader, err := s.Client.OpenCheckpoint(ctx, run, plan)
+	return s.reportProgress(reader, fmt.Sprint("version ", plan.BaseVersion), plan.Checkpoint), err
 }
 
-func (s *versionSource) OpenDelta(ctx context.Context, manifest protocol.Manifest) (io.ReadCloser, error) {
-	return s.openTimedReader(func() (io.ReadCloser, error) { return s.Client.OpenDelta(ctx, manifest) })
+func (s versionSource) OpenDownload(ctx context.Context, run protocol.RunID, blob protocol.BlobReference) (io.ReadCloser, error) {
+	reader, err := s.Client.OpenDownload(ctx, run, blob)
+	return s.reportProgress(reader, "preview", blob), err
 }
 
-func (s *versionSource) OpenDeltaPrefix(ctx context.Context, run protocol.RunID, version uint32, length int) (io.ReadCloser, error) {
-	return s.openTimedReader(func() (io.ReadCloser, error) { return s.Client.OpenDeltaPrefix(ctx, run, version, length) })
-}
-
-func (s *versionSource) OpenWeights(ctx context.Context, run protocol.RunID, start, end int) (io.ReadCloser, error) {
-	return s.openTimedReader(func() (io.ReadCloser, error) { return s.Client.OpenWeights(ctx, run, start, end) })
-}
-
-func (s *versionSource) GetManifest(ctx context.Context, run protocol.RunID, version uint32) (protocol.Manifest, digest.Digest, error) {
-	if s.manifest.Run != run || s.manifest.Version != version {
-		resumeCounting := s.localTime.suspendCounting()
-		manifest, manifestDigest, err := s.Client.GetManifest(ctx, run, version)
-		if resumeCounting(); err == nil && s.checkLink != nil {
-			err = s.checkLink(manifest)
-		}
-		if err != nil {
-			return manifest, manifestDigest, err
-		}
-		s.manifest, s.digest = manifest, manifestDigest
-	}
-	return s.manifest, s.digest, nil
+func (s versionSource) reportProgress(reader io.ReadCloser, name string, blob protocol.BlobReference) io.ReadCloser {
+	var receivedBytes int64
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.TeeReader(reader, client.ByteCounter(func(count int) {
+		receivedBytes += int64(count)
+		s.progress.Store(&DownloadProgress{Name: name, ReceivedBytes: receivedBytes, TotalBytes: blob.Size})
+	})), reader}
 }
 
 // getCoordinateMapPath returns "" for a run without a map.

@@ -165,14 +165,7 @@ func (a *agent) downloadView(ctx context.Context, view *timedView) error {
 		defer cancel()
 		a.waitUntil(ctx, func() bool { return a.view.Load().Run != view.Run })
 	}()
-	source := &versionSource{Client: a.cluster, checkLink: a.checkLink, localTime: &a.localTime}
-	err := errors.Join(a.synchronizeCoordinateMap(ctx), a.synchronizeVersion(ctx, source, view))
-	if cause, isLinkSlow := errors.AsType[*slowLinkError](err); isLinkSlow {
-		a.pauseDownloads(ctx, cause)
-	} else if err != nil && !errors.Is(err, client.ErrSlowTransfer) { // Longer rounds are no remedy for another failure.
-		a.link = linkState{pause: a.link.pause}
-		a.needsLongerRounds.Store(false)
-	}
+	err := errors.Join(a.synchronizeCoordinateMap(ctx), a.synchronizeVersion(ctx, a.getVersionSource(), view))
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // The run has been replaced, or the agent stops.
 	}

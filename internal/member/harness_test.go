@@ -166,6 +166,7 @@ func (c *testCluster) joinMemberAt(directory, name, proxy string) *testMember {
 		t: c.t, cluster: c, name: name, id: joined.Member, directory: directory, trainer: member.NewTrainerClient(directory),
 		agent: &localcluster.Process{Name: name, LogPath: filepath.Join(c.t.TempDir(), "agent.log")}, deltaSeeds: map[uint32]uint64{},
 	}
+	m.trainer.TakesPreviews = true
 	c.t.Cleanup(func() {
 		m.agent.KillProcess()
 		if c.t.Failed() {
@@ -307,7 +308,15 @@ func (m *testMember) getManifest(version uint32) protocol.Manifest {
 }
 
 func (m *testMember) checkVersion(task *member.Task) {
-	require.Equal(m.t, m.getManifest(task.Version).Weights, weights.ComputeDigest(m.getPartitioning(), readVector(m.t, task.VersionPath)))
+	m.checkVector(member.Vector{Version: task.Version, IsPreview: task.PreviewPath != "", Values: readVector(m.t, task.VersionPath+task.PreviewPath)})
+}
+
+func (m *testMember) checkVector(vector member.Vector) {
+	manifest := m.getManifest(vector.Version)
+	if vector.IsPreview {
+		manifest.Weights = manifest.Preview.Weights
+	}
+	require.Equal(m.t, manifest.Weights, weights.ComputeDigest(m.getPartitioning(), vector.Values))
 }
 
 func (m *testMember) readLedger() member.Ledger {

@@ -112,7 +112,7 @@ func TestRecomputableFilesAreRebuiltWithoutLoss(t *testing.T) {
 		task := m.waitForTask()
 		start := readVector(t, task.StartPath)
 		m.agent.KillProcess()
-		damage(task.VersionPath)
+		damage(task.VersionPath + task.PreviewPath)
 		damage(task.StartPath)
 		m.startAgent()
 		require.Equal(t, start, readVector(t, m.waitForTask().StartPath))

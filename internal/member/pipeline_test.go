@@ -46,7 +46,10 @@ func (m *testMember) submitInt8Delta(task *member.Task) member.DeltaRequest {
 }
 
 func (m *testMember) getVector(minimumVersion uint32, hasStepAhead bool) []float32 {
-	var vector member.Vector
+	return m.waitForVector(minimumVersion, hasStepAhead).Values
+}
+
+func (m *testMember) waitForVector(minimumVersion uint32, hasStepAhead bool) (vector member.Vector) {
 	waitUntil(m.t, "the agent holds the version", func() bool {
 		var err error
 		vector, err = m.trainer.GetVector(m.t.Context(), m.cluster.run, minimumVersion, hasStepAhead)
@@ -54,7 +57,7 @@ func (m *testMember) getVector(minimumVersion uint32, hasStepAhead bool) []float
 		return vector.Values != nil
 	})
 	require.Len(m.t, vector.Values, m.cluster.parameterCount)
-	return vector.Values
+	return vector
 }
 
 // checkInt8Conservation requires a delta for each of the first roundCount rounds. It takes only the order of the events
@@ -334,7 +337,7 @@ func TestPausedReaderAndRefusedDeltaChangeNoVector(t *testing.T) {
 	defer func() { _ = response.Body.Close() }()
 
 	m.submitInt8Delta(task)
-	require.Equal(t, weights.ComputeDigest(m.getPartitioning(), m.getVector(3, false)), m.getManifest(3).Weights)
+	require.Equal(t, weights.ComputeDigest(m.getPartitioning(), m.getVector(3, false)), m.getManifest(3).Preview.Weights)
 	content, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	require.True(t, slices.Equal(weights.ViewBytes(expected), content), "the paused response mixes two start points")

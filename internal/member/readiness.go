@@ -24,6 +24,8 @@ const (
 type trainerProfile struct {
 	// Mode is that of the last request for a task.
 	Mode TrainerMode `json:"mode"`
+	// NeedsVersions is true for a trainer that has not declared that it takes previews.
+	NeedsVersions bool `json:"needs_versions,omitzero"`
 	// TaskDuration is the time from the previous task to its delta. A trainer with long steps is silent for that long.
 	TaskDuration time.Duration `json:"task_nanoseconds"`
 }
@@ -84,6 +86,12 @@ func (t *trainerActivity) beginTaskRequest(mode TrainerMode) {
 	t.isPreparing, t.profile.Mode = false, mode
 	t.readsFiles.Store(mode != ModePipelined)
 	t.taskRequestCount++
+}
+
+func (t *trainerActivity) setNeedsVersions(needsVersions bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.profile.NeedsVersions = needsVersions
 }
 
 func (t *trainerActivity) countStartRequests(change int) {
@@ -162,10 +170,6 @@ func (a *agent) getReadiness() protocol.Readiness {
 			return protocol.ReadinessReady
 		}
 		return protocol.ReadinessIdle
-	}
-	// A round that waits for the member lasts longer than its delta's transfer, so a catch-up gains on the run.
-	if view != nil && view.RunState == protocol.RunRunning && a.needsLongerRounds.Load() {
-		return protocol.ReadinessReady
 	}
 	// A report of an idle member would let the result become final without its loss.
 	if view != nil && view.RunState == protocol.RunFinished && a.pendingEvaluationCount.Load() > 0 {

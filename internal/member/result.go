@@ -146,11 +146,12 @@ func (a *agent) downloadEarlierVersion(ctx context.Context, run protocol.RunID, 
 	if err != nil {
 		return adapter.Version{}, err
 	}
+	defer a.download.Store(nil)
 	earlier, err := model.NewModel(run, specification.ParameterCount)
 	if err != nil {
 		return adapter.Version{}, err
 	}
-	if err := earlier.SynchronizeVersion(ctx, a.cluster, version); err != nil {
+	if err := earlier.SynchronizeVersion(ctx, a.getVersionSource(), version); err != nil {
 		return adapter.Version{}, fmt.Errorf("download version %d: %w", version, err)
 	}
 	return adapter.Version{Specification: specification, Values: earlier.Values}, nil

@@ -90,8 +90,6 @@ func (a *agent) enterRun(ctx context.Context, view *timedView) error {
 	run.ParameterCount, run.CoordinateMap = specification.ParameterCount, specification.CoordinateMap
 	a.runMutex.Lock()
 	defer a.runMutex.Unlock()
-	a.link = linkState{}
-	a.needsLongerRounds.Store(false)
 	a.cluster.SetRequiredLink(0)
 	a.logger.Info("entering run", "run", run.ID, "parameter_count", run.ParameterCount)
 	return a.changeState("run", func(next *state) (records []LedgerRecord) {

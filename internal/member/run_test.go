@@ -2,7 +2,6 @@ package member_test
 
 import (
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -121,40 +120,6 @@ func TestWithdrawnMemberGetsNoFurtherTask(t *testing.T) {
 	status := m.waitForStatus("round 2 opens", func(status member.Status) bool { return status.Round == 2 && status.Version == 1 })
 	require.True(t, status.Withdrawn)
 	require.Nil(t, m.pollTask(30*pollInterval))
-}
-
-// The download outlasts the retention of every checkpoint and delta that existed at its start, and the agent is killed twice.
-func TestCatchUpOutlastsRetentionAndRestarts(t *testing.T) {
-	t.Parallel()
-	const parameterCount, bytesPerRound = 1_000_000, 200_000
-	cluster, proxy := startCluster(t), startProxy(t)
-	returning, other := cluster.joinMember("returning firm", proxy.URL), cluster.joinMember("other firm", "")
-	cluster.parameterCount = parameterCount
-	cluster.createRun(func(settings *protocol.RunSettings) {
-		settings.QuorumPercent, settings.TrainingSeconds, settings.SlowestLinkMbit = 50, shortestTrainingSeconds, 1000
-		settings.CheckpointInterval, settings.VersionRetention, settings.Learning.Compression = 2, 2, 300
-	})
-	other.startAgent()
-	other.trainRounds(3)
-	proxy.downloadAllowance.Store(0)
-	returning.startAgent()
-	for roundCount := 1; returning.waitForStatus("the agent answers", func(member.Status) bool { return true }).Version < cluster.getVersion(); roundCount++ {
-		require.LessOrEqual(t, roundCount*bytesPerRound, 5*parameterCount, "more than 1.25 times the dense size")
-		other.trainRounds(1)
-		version := other.waitForTask().Version
-		proxy.downloadAllowance.Add(bytesPerRound)
-		returning.waitForStatus("the link has carried a round's bytes", func(status member.Status) bool {
-			return proxy.downloadAllowance.Load() <= 0 || status.Version == version
-		})
-		if roundCount == 6 || roundCount == 12 {
-			returning.agent.KillProcess()
-			returning.startAgent()
-		}
-	}
-	returning.checkVersion(returning.waitForTask())
-	paths, err := filepath.Glob(filepath.Join(returning.directory, "tensors", "*partial*"))
-	require.NoError(t, err)
-	require.Empty(t, paths)
 }
 
 func TestMappedRunDecaysOnlyAfterASaveAndSignsTheReportedDivergence(t *testing.T) {

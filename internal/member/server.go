@@ -23,6 +23,7 @@ const (
 	routeTask       protocol.Route = "GET /v1/task"
 	routeStart      protocol.Route = "GET /v1/start"
 	routeVersion    protocol.Route = "GET /v1/version"
+	routePreview    protocol.Route = "GET /v1/preview"
 	routeStatus     protocol.Route = "GET /v1/status"
 	routeUpdate     protocol.Route = "GET /v1/update"
 	routeDelta      protocol.Route = "POST /v1/delta"
@@ -35,6 +36,8 @@ const (
 	observerParameter = "observer"
 	// scanningParameter marks a task request of the trainer that scans the contracts at each start.
 	scanningParameter = "scanning"
+	// previewsParameter marks a task request of a trainer that takes previews in place of versions.
+	previewsParameter = "previews"
 	socketFileName    = "agent.sock"
 	// maximumSocketPathLength fits sockaddr_un on Linux and macOS.
 	maximumSocketPathLength = 103
@@ -159,15 +162,16 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 		}
 		a.trainer.recordPreviousTask(previousID)
 		a.isTrainerScanning.Store(request.URL.Query().Has(scanningParameter))
+		a.trainer.setNeedsVersions(!request.URL.Query().Has(previewsParameter))
 		task, err := a.waitForTask(request.Context(), previousID, parseTrainerMode(request.URL.Query()))
 		return task, task != nil, err
 	})
 	handle(routeResult, a.handleResult)
 	handle(routeAdapter, a.handleAdapter)
 	handle(routeCandidate, a.handleCandidate)
-	for _, route := range []protocol.Route{routeStart, routeVersion} {
+	for _, route := range []protocol.Route{routeStart, routeVersion, routePreview} {
 		handlePoll(route, func(request *http.Request, _ string) (any, bool, error) {
-			start, err := a.waitForStartPoint(request, route == routeStart)
+			start, err := a.waitForStartPoint(request, route)
 			return start, start != nil, err
 		})
 	}

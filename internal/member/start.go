@@ -13,14 +13,15 @@ import (
 	"sparsemerge/internal/learning/sparsify"
 )
 
-// headerVersion is the response header with the number of a startPoint's version.
-const headerVersion = "Sparsemerge-Version"
+// The response headers of a startPoint give its version, and say whether it is made from that version's preview.
+const headerVersion, headerPreview = "Sparsemerge-Version", "Sparsemerge-Preview"
 
-// startPoint is where training continues: a version, plus the step ahead by the member's mass that the version lacks.
+// startPoint is where training continues: a version or its preview, plus the step ahead by the member's mass that the version lacks.
 // It is a reader of both vectors until releaseVectors.
 type startPoint struct {
-	version uint32
-	weights *sharedVector
+	version   uint32
+	isPreview bool
+	weights   *sharedVector
 	// residual is nil if the start point is the version. entries is the update that the version has taken from it.
 	residual   *sharedVector
 	entries    codec.Entries
@@ -32,10 +33,10 @@ type startPoint struct {
 // memory. The caller holds transitionMutex.
 func (a *agent) createStartPoint(held *heldVersion, hasStepAhead bool) (start *startPoint, err error) {
 	run := &a.state.Load().Run
-	start = &startPoint{version: held.Number, weights: held.vector}
+	start = &startPoint{version: held.Number, isPreview: held.IsPreview, weights: held.vector}
 	if start.weights == nil {
 		start.weights = newSharedVector(allocateVector(run.ParameterCount))
-		if err := readVector(a.getPath(run, kindVersion, uint64(held.Number)), start.weights.values); err != nil {
+		if err := readVector(a.getPath(run, held.getCheckpointKind(), uint64(held.Number)), start.weights.values); err != nil {
 			a.setVerifiedVersion(nil)
 			return nil, err
 		}
@@ -67,7 +68,8 @@ func (s *startPoint) releaseVectors() {
 
 // writeStartFile replaces the start_path of the round's task, whose version has a checkpoint. The caller holds transitionMutex.
 func (a *agent) writeStartFile(version, round uint32) error {
-	start, err := a.createStartPoint(&heldVersion{Number: version}, true)
+	isPreview := !isFilePresent(a.getPath(&a.state.Load().Run, kindVersion, uint64(version)))
+	start, err := a.createStartPoint(&heldVersion{Number: version, IsPreview: isPreview}, true)
 	if err != nil {
 		return err
 	}
@@ -98,15 +100,22 @@ func (s *startPoint) writeResponse(writer http.ResponseWriter) {
 	header.Set("Content-Type", "application/octet-stream")
 	header.Set("Content-Length", strconv.Itoa(4*len(s.weights.values)))
 	header.Set(headerVersion, strconv.FormatUint(uint64(s.version), 10))
+	if s.isPreview {
+		header.Set(headerPreview, "true")
+	}
 	_ = s.writeValues(writer) // The trainer repeats a request whose response it did not get.
 }
 
 // waitForStartPoint returns nil if the request ends before the agent holds the query's minimum_version.
-func (a *agent) waitForStartPoint(request *http.Request, hasStepAhead bool) (start *startPoint, err error) {
+func (a *agent) waitForStartPoint(request *http.Request, route protocol.Route) (start *startPoint, err error) {
 	query := request.URL.Query()
 	minimumVersion, err := strconv.ParseUint(query.Get("minimum_version"), 10, 32)
 	if err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "minimum_version is %.40q, expected a version number", query.Get("minimum_version"))
+	}
+	if route == routeVersion {
+		a.trainer.setNeedsVersions(true)
+		a.changes.NotifySubscribers()
 	}
 	a.trainer.countStartRequests(1)
 	defer a.trainer.countStartRequests(-1)
@@ -118,8 +127,8 @@ func (a *agent) waitForStartPoint(request *http.Request, hasStepAhead bool) (sta
 			if view := a.view.Load(); view != nil && view.Run == run.ID {
 				err = protocol.NewRefusal(protocol.CodeConflict, "run_id is %.40q, but the current run is %s", query.Get("run_id"), run.ID)
 			}
-		} else if held != nil && held == run.Version && uint64(held.Number) >= minimumVersion {
-			start, err = a.createStartPoint(held, hasStepAhead)
+		} else if held != nil && held == run.Version && uint64(held.Number) >= minimumVersion && (route != routeVersion || !held.IsPreview) {
+			start, err = a.createStartPoint(held, route == routeStart)
 		}
 		return start != nil || err != nil
 	})

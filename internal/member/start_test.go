@@ -24,7 +24,7 @@ func TestWaitingRequestGetsTheSuccessorOfATakenVersionAtOnce(t *testing.T) {
 		starts := make(chan *startPoint, 1)
 		go func() {
 			target := "/v1/version?minimum_version=1&run_id=" + a.state.Load().Run.ID.String()
-			start, err := a.waitForStartPoint(httptest.NewRequestWithContext(t.Context(), http.MethodGet, target, nil), false)
+			start, err := a.waitForStartPoint(httptest.NewRequestWithContext(t.Context(), http.MethodGet, target, nil), routePreview)
 			assert.NoError(t, err)
 			starts <- start
 		}()

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
 )
@@ -82,22 +81,6 @@ type runState struct {
 	LossGeneration uint64 `json:"loss_generation,omitzero"`
 }
 
-// heldVersion is the newest verified version: a dense checkpoint and the downloaded deltas since. Its files are
-// recomputable, so they are not fsynced but verified after a start.
-type heldVersion struct {
-	Number   uint32        `json:"number"`
-	Manifest digest.Digest `json:"manifest"`
-	Weights  digest.Digest `json:"weights"`
-	// DeltaFactors has the factor of each delta after the checkpoint, or 0 for an empty round.
-	DeltaFactors []float32 `json:"delta_factors,omitempty"`
-
-	vector *sharedVector // always set in a verified version that has DeltaFactors
-}
-
-func (v *heldVersion) getCheckpointNumber() uint64 {
-	return uint64(v.Number) - uint64(len(v.DeltaFactors))
-}
-
 // issuedTask is the last task given to the trainer. Its descriptor and weight apply to the trainer's delta.
 type issuedTask struct {
 	Sequence   uint64              `json:"sequence"`
@@ -163,6 +146,7 @@ type fileKind string
 
 const (
 	kindVersion  fileKind = "version"  // numbered by version
+	kindPreview  fileKind = "preview"  // numbered by version
 	kindStart    fileKind = "start"    // numbered by round
 	kindDelta    fileKind = "delta"    // numbered by sequence
 	kindResidual fileKind = "residual" // numbered by storedResidual
@@ -186,16 +170,12 @@ func (r *runState) getCoordinateMapName() string {
 	return r.ID.String() + "-coordinate_map.safetensors"
 }
 
-func (r *runState) getPartialVersionName() string {
-	return r.ID.String() + "-partial.bin"
-}
-
 // listFiles returns the names of the files in the tensor directory that the state refers to.
 func (r *runState) listFiles() []string {
 	if r.ID.IsZero() {
 		return nil
 	}
-	names := []string{r.getSpecificationName(), r.getCoordinateMapName(), r.getPartialVersionName(), resultFileName}
+	names := []string{r.getSpecificationName(), r.getCoordinateMapName(), resultFileName}
 	addFiles := func(checkpointKind, logKind fileKind, number uint64, logLength int) {
 		names = append(names, r.getFileName(checkpointKind, number))
 		for index := range uint64(logLength) {
@@ -203,13 +183,14 @@ func (r *runState) listFiles() []string {
 		}
 	}
 	if r.Version != nil {
-		addFiles(kindVersion, kindVersionDelta, r.Version.getCheckpointNumber(), len(r.Version.DeltaFactors))
+		addFiles(r.Version.getCheckpointKind(), kindVersionDelta, r.Version.getCheckpointNumber(), r.Version.getLogLength())
 	}
 	if r.Residual != nil {
 		addFiles(kindResidual, kindResidualChange, r.Residual.Number, len(r.Residual.Log))
 	}
 	if task := r.Task; task != nil {
 		names = append(names, r.getFileName(kindVersion, uint64(task.Descriptor.BaseVersion)), r.getFileName(kindStart, uint64(task.Descriptor.Round)))
+		names = append(names, r.getFileName(kindPreview, uint64(task.Descriptor.BaseVersion)))
 		// An accepted file stays until the next task, because a restarted trainer may have written another delta to it.
 		names = append(names, r.getFileName(kindDelta, task.Sequence))
 	}

@@ -49,8 +49,10 @@ type Task struct {
 
 	// CoordinateMapPath is empty for a run without a coordinate map.
 	CoordinateMapPath string `json:"coordinate_map_path"`
-	VersionPath       string `json:"version_path"`
-	StartPath         string `json:"start_path"`
+	// PreviewPath replaces VersionPath if the agent holds only the version's preview.
+	VersionPath string `json:"version_path"`
+	PreviewPath string `json:"preview_path"`
+	StartPath   string `json:"start_path"`
 	// ResultPath is where the trainer writes its trained weights minus the start.
 	ResultPath string `json:"result_path"`
 
@@ -108,12 +110,17 @@ func (a *agent) describeTask(view *timedView, current *state, mode TrainerMode) 
 		ID: fmt.Sprintf("%s-%d-finished", run.ID, view.Version), State: TaskFinished, Run: run.ID, Round: view.Version, Version: view.Version, Sequence: run.AcceptedSequence + 1,
 		RunTerms: a.getRunTerms(run, view), Weight: view.Member.Weight, CoordinateMapPath: a.getCoordinateMapPath(run),
 	}
+	if run.Version.IsPreview && a.needsExactVersion(view) {
+		return nil
+	}
 	if mode != ModePipelined {
-		task.VersionPath = a.getPath(run, kindVersion, uint64(view.Version))
-		if len(run.Version.DeltaFactors) > 0 || !isFilePresent(task.VersionPath) { // synchronizeVersion is writing the checkpoint.
+		task.StartPath = a.getPath(run, run.Version.getCheckpointKind(), uint64(view.Version))
+		if run.Version.getLogLength() > 0 || !isFilePresent(task.StartPath) { // synchronizeVersion is writing the checkpoint.
 			return nil
 		}
-		task.StartPath = task.VersionPath
+		if task.VersionPath = task.StartPath; run.Version.IsPreview {
+			task.VersionPath, task.PreviewPath = "", task.StartPath
+		}
 	}
 	if view.RunState != protocol.RunFinished {
 		// With at most one delta after the recorded mark, an old copy cannot overtake the original's generation.
@@ -190,7 +197,7 @@ func (a *agent) prepareTask(view *timedView, task *Task) error {
 			return err
 		}
 	}
-	if task.VersionPath == "" || !next.Run.hasStepAhead() {
+	if task.StartPath == "" || !next.Run.hasStepAhead() {
 		return nil
 	}
 	if task.StartPath = a.getPath(&next.Run, kindStart, uint64(task.Round)); a.preparedTask == next.Run.Task && isFilePresent(task.StartPath) {

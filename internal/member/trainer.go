@@ -26,7 +26,9 @@ type TrainerClient struct {
 	// Level is the protocol level that the client declares; 0 declares none.
 	Level int
 	Mode  TrainerMode
-	http  *http.Client
+	// TakesPreviews admits previews in place of versions.
+	TakesPreviews bool
+	http          *http.Client
 }
 
 // NewTrainerClient returns a client that finds the socket anew for each request, and so outlives agent restarts.
@@ -59,14 +61,19 @@ func (c *TrainerClient) WithdrawFromRun(ctx context.Context, request WithdrawalR
 
 // GetTask waits up to 20 seconds for a task whose id differs from previousID, and returns nil if there is none.
 func (c *TrainerClient) GetTask(ctx context.Context, previousID string) (task *Task, err error) {
-	err = c.sendRequest(ctx, routeTask, "?after="+url.QueryEscape(previousID)+"&"+string(c.Mode), nil, &task)
+	query := "?after=" + url.QueryEscape(previousID) + "&" + string(c.Mode)
+	if c.TakesPreviews {
+		query += "&" + previewsParameter
+	}
+	err = c.sendRequest(ctx, routeTask, query, nil, &task)
 	return task, err
 }
 
-// Vector is a version or its start point.
+// Vector is a version, its preview or its start point.
 type Vector struct {
-	Version uint32
-	Values  []float32
+	Version   uint32
+	IsPreview bool
+	Values    []float32
 }
 
 // GetVector waits up to 20 seconds for minimumVersion. It returns the held version or its start point, or no values.
@@ -74,6 +81,8 @@ func (c *TrainerClient) GetVector(ctx context.Context, run protocol.RunID, minim
 	route := routeVersion
 	if hasStepAhead {
 		route = routeStart
+	} else if c.TakesPreviews {
+		route = routePreview
 	}
 	err = c.sendRequest(ctx, route, fmt.Sprintf("?run_id=%s&minimum_version=%d", run, minimumVersion), nil, &vector)
 	return vector, err
@@ -124,7 +133,7 @@ func (c *TrainerClient) sendRequest(ctx context.Context, route protocol.Route, q
 		return nil
 	case http.StatusOK:
 		if vector, isVector := output.(*Vector); isVector {
-			vector.Values = make([]float32, response.ContentLength/4)
+			vector.Values, vector.IsPreview = make([]float32, response.ContentLength/4), response.Header.Get(headerPreview) != ""
 			if _, err = io.ReadFull(response.Body, weights.ViewBytes(vector.Values)); err == nil {
 				_, err = fmt.Sscan(response.Header.Get(headerVersion), &vector.Version)
 			}

@@ -3,10 +3,9 @@ package member
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
-	"slices"
 	"time"
 
 	"sparsemerge/internal/client"
@@ -16,131 +15,171 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-// synchronizeVersion advances the held version towards the view's. Its commit causes the next call.
-func (a *agent) synchronizeVersion(ctx context.Context, source model.CatchUpSource, view *timedView) error {
-	run := &a.state.Load().Run
+// needsExactVersion reports whether a preview does not suffice: the run has finished, or the trainer evaluates versions only.
+func (a *agent) needsExactVersion(view *timedView) bool {
+	return view.RunState == protocol.RunFinished || a.trainer.getProfile().NeedsVersions
+}
+
+// synchronizeVersion advances the held version or preview towards the view's. Its commit causes the next call.
+func (a *agent) synchronizeVersion(ctx context.Context, source model.PreviewSource, view *timedView) error {
+	run, isExact := &a.state.Load().Run, a.needsExactVersion(view)
 	held := run.Version
-	if held != nil && held.Number == view.Version && held == a.verifiedVersion.Load() && !a.isCheckpointDue(run, held) {
+	if held != nil && held.Number == view.Version && held == a.verifiedVersion.Load() && !(isExact && held.IsPreview) && !a.isCheckpointDue(run, held) {
 		return nil
 	}
 	defer a.download.Store(nil)
-	startTime, startLocalTime, startBytes := time.Now(), a.localTime.getTotal(), a.bytesReceived.Load()
-	partitioning, err := codec.NewPartitioning(run.ParameterCount)
-	if err != nil {
-		return err
-	}
-	weights := &model.Model{Run: run.ID, Partitioning: partitioning}
-	delta, err := a.downloadDelta(ctx, source, weights, held, view)
+	startTime, startBytes := time.Now(), a.bytesReceived.Load()
+	change, err := downloadChange(ctx, source, held, view, isExact)
 	if err != nil {
 		return fmt.Errorf("download version %d: %w", view.Version, err)
 	}
-	next, err := a.advanceVersion(ctx, source, weights, delta, view)
+	transferTime := time.Since(startTime)
+	next, err := a.advanceVersion(ctx, source, change, view, isExact)
 	if err != nil {
 		a.verifiedVersion.Store(nil) // Its vector was taken.
 		return fmt.Errorf("download version %d: %w", view.Version, err)
 	}
-	removeFile(filepath.Join(a.tensorDirectory, run.getPartialVersionName()))
-	receivedBytes := a.bytesReceived.Load() - startBytes
-	a.logger.Info("version verified", "version", next.Number, "bytes", receivedBytes, "seconds", time.Since(startTime).Seconds())
-	if held != nil && next.Number == held.Number+1 {
-		localTime := a.localTime.getTotal() - startLocalTime
-		a.recordDownload(receivedBytes, time.Since(startTime)-localTime)
+	receivedBytes, message := a.bytesReceived.Load()-startBytes, "version verified"
+	if next.IsPreview {
+		message = "preview verified"
 	}
-	if next.Number >= a.view.Load().Version {
-		a.link = linkState{}
-		a.needsLongerRounds.Store(false)
+	a.logger.Info(message, "version", next.Number, "bytes", receivedBytes, "seconds", time.Since(startTime).Seconds()) //nolint:sloglint // Both are constants.
+	if change == nil {
+		transferTime = time.Since(startTime)
 	}
+	a.recordDownload(receivedBytes, transferTime)
 	return nil
 }
 
-// versionDelta leads from the held version to the next. content is nil for an empty round.
-type versionDelta struct {
-	manifest       protocol.Manifest
-	manifestDigest digest.Digest
-	content        []byte
+// versionChange is a delta or a difference that applies to the held values. content is nil for an empty round.
+type versionChange struct {
+	model.Step
+	isPreview bool
+	content   []byte
 }
 
-// downloadDelta returns nil if held needs no delta, or if the deltas are too large or no longer retained. It leaves the
-// held version available to the trainer.
-//
-//nolint:nilnil // No delta is a regular result.
-func (a *agent) downloadDelta(ctx context.Context, source model.Source, weights *model.Model, held *heldVersion, view *timedView) (*versionDelta, error) {
+// downloadChange returns nil if held needs no change, or if none is the cheapest way on. It leaves held available to the trainer.
+func downloadChange(ctx context.Context, source model.PreviewSource, held *heldVersion, view *timedView, isExact bool) (change *versionChange, err error) {
 	if held == nil || held.Number >= view.Version {
-		return nil, nil
+		return change, nil
 	}
-	manifest, manifestDigest, err := source.GetManifest(ctx, view.Run, held.Number+1)
-	if err == nil {
-		err = checkManifest(manifest, manifestDigest, held, view)
+	if !isExact {
+		change, err = findDifference(ctx, source, held, view)
 	}
-	if err != nil || weights.IsChainTooLarge(manifest, view.Version) {
-		return nil, err
+	if (isExact || isUnavailable(err)) && !held.IsPreview {
+		change, err = findDelta(ctx, source, held, view)
 	}
-	delta := &versionDelta{manifest: manifest, manifestDigest: manifestDigest}
-	if manifest.HasDelta() {
-		if delta.content, err = a.readDelta(ctx, source, manifest); protocol.GetCode(err) == protocol.CodeGone {
-			return nil, nil
+	if change != nil && err == nil {
+		if err = checkManifest(change.Manifest, change.ManifestDigest, held, view); err == nil && change.Blob.Size > 0 {
+			change.content, err = readChange(ctx, source, change)
 		}
 	}
-	return delta, err
+	if isUnavailable(err) {
+		change, err = nil, nil
+	}
+	return change, err
 }
 
-func (a *agent) readDelta(ctx context.Context, source model.Source, manifest protocol.Manifest) ([]byte, error) {
-	reader, err := source.OpenDelta(ctx, manifest)
+// isUnavailable reports whether the cluster lacks one way to a version, as it lacks previews until it is upgraded.
+func isUnavailable(err error) bool {
+	return protocol.GetCode(err) == protocol.CodeGone || errors.Is(err, client.ErrUnknownRoute)
+}
+
+func findDifference(ctx context.Context, source model.PreviewSource, held *heldVersion, view *timedView) (*versionChange, error) {
+	step, err := model.FindPreviewStep(ctx, source, view.Run, &held.Number, view.Version)
+	if err != nil || step.IsKeyframe {
+		return nil, err
+	}
+	return &versionChange{Step: step, isPreview: true}, nil
+}
+
+func findDelta(ctx context.Context, source model.Source, held *heldVersion, view *timedView) (*versionChange, error) {
+	if held.Number+model.ShortLag < view.Version {
+		if plan, err := source.GetPlan(ctx, view.Run, view.Version, &held.Number); err != nil || plan.Checkpoint.Size > 0 {
+			return nil, err
+		}
+	}
+	manifest, manifestDigest, err := source.GetManifest(ctx, view.Run, held.Number+1)
+	step := protocol.PreviewStep{From: held.Number, Version: manifest.Version, Blob: manifest.Delta}
+	return &versionChange{Step: model.Step{PreviewStep: step, Manifest: manifest, ManifestDigest: manifestDigest}}, err
+}
+
+func readChange(ctx context.Context, source model.PreviewSource, change *versionChange) (_ []byte, err error) {
+	var reader io.ReadCloser
+	if change.isPreview {
+		reader, err = source.OpenDownload(ctx, change.Manifest.Run, change.Blob)
+	} else {
+		reader, err = source.OpenDelta(ctx, change.Manifest)
+	}
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = reader.Close() }()
-	content := bytes.NewBuffer(make([]byte, 0, manifest.Delta.Size))
-	progress := client.ByteCounter(func(int) { a.setVersionProgress(manifest.Version, int64(content.Len()), manifest.Delta.Size) })
-	_, err = io.Copy(io.MultiWriter(content, progress), reader)
+	content := bytes.NewBuffer(make([]byte, 0, change.Blob.Size+bytes.MinRead))
+	_, err = content.ReadFrom(reader)
 	return content.Bytes(), err
 }
 
-// advanceVersion stores the version after delta or, if that is nil, a version that is at least the view's.
-func (a *agent) advanceVersion(ctx context.Context, source model.CatchUpSource, weights *model.Model, delta *versionDelta, view *timedView) (*heldVersion, error) {
+// advanceVersion stores the result of change or, if that is nil, of a download that replaces the held values.
+func (a *agent) advanceVersion(ctx context.Context, source model.PreviewSource, change *versionChange, view *timedView, isExact bool) (*heldVersion, error) {
 	run := &a.state.Load().Run
+	partitioning, err := codec.NewPartitioning(run.ParameterCount)
+	if err != nil {
+		return nil, err
+	}
+	weights := &model.Model{Run: run.ID, Partitioning: partitioning}
 	if err := a.takeHeldVersion(run, weights); err != nil {
 		a.logger.Warn("the stored version is unusable and is downloaded again", "error", err)
 	}
-	next, content, err := run.Version, []byte(nil), error(nil)
-	if weights.Valid && delta != nil {
-		manifest := delta.manifest
-		factors := append(slices.Clone(next.DeltaFactors), manifest.GetFactor())
-		next = &heldVersion{Number: manifest.Version, Manifest: delta.manifestDigest, Weights: manifest.Weights, DeltaFactors: factors}
-		content, err = delta.content, weights.ApplyDelta(manifest, bytes.NewReader(delta.content))
-	} else if !weights.Valid || weights.Version != view.Version {
-		next, err = a.downloadVersion(ctx, source, weights, run)
+	next, logEntry := run.Version, []byte(nil)
+	switch {
+	case weights.Valid && change != nil:
+		if change.isPreview {
+			err = weights.ApplyStep(ctx, source, change.Step, bytes.NewReader(change.content))
+		} else {
+			err = weights.ApplyDelta(change.Manifest, bytes.NewReader(change.content))
+		}
+		next, logEntry = next.appendChange(change, weights.Weights)
+	case !weights.Valid || weights.Version != view.Version || (isExact && weights.IsPreview):
+		next, err = a.downloadVersion(ctx, source, weights, view, isExact)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return next, a.storeVersion(run, *next, weights.Values, content)
-}
-
-// downloadVersion replaces weights with the newest version.
-func (a *agent) downloadVersion(ctx context.Context, source model.CatchUpSource, weights *model.Model, run *runState) (*heldVersion, error) {
-	err := weights.CatchUp(ctx, source, filepath.Join(a.tensorDirectory, run.getPartialVersionName()), func(version uint32, valueCount int) {
-		a.setVersionProgress(version, 4*int64(valueCount), 4*int64(run.ParameterCount))
-	})
-	if err != nil {
-		return nil, err
-	}
-	var view *timedView
-	// The held version must not be ahead of the view, which would look like a rollback of the cluster.
-	if !a.waitUntil(ctx, func() bool { view = a.view.Load(); return view.Run != run.ID || view.Version >= weights.Version }) {
+	// A plan can lead past view. The held version must not be ahead of the view, which would look like a rollback of the cluster.
+	if !a.waitUntil(ctx, func() bool { view = a.view.Load(); return view.Run != run.ID || view.Version >= next.Number }) {
 		return nil, ctx.Err()
 	}
-	manifest, manifestDigest, err := source.GetManifest(ctx, run.ID, weights.Version)
+	return next, a.storeVersion(run, *next, weights.Values, logEntry)
+}
+
+// downloadVersion replaces weights with a preview or a version that is no older than the held one.
+func (a *agent) downloadVersion(ctx context.Context, source model.PreviewSource, weights *model.Model, view *timedView, isExact bool) (_ *heldVersion, err error) {
+	held, minimumVersion := a.state.Load().Run.Version, uint32(0)
+	if held != nil {
+		minimumVersion = min(held.Number+1, view.Version)
+	}
+	if !isExact {
+		err = weights.SynchronizePreview(ctx, source, minimumVersion, view.Version)
+	}
+	if isExact || isUnavailable(err) {
+		err = weights.SynchronizeVersion(ctx, source, view.Version)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return &heldVersion{Number: manifest.Version, Manifest: manifestDigest, Weights: manifest.Weights}, checkManifest(manifest, manifestDigest, run.Version, view)
+	manifest, manifestDigest, err := source.GetManifest(ctx, weights.Run, weights.Version)
+	if err != nil {
+		return nil, err
+	}
+	next := &heldVersion{Number: manifest.Version, Manifest: manifestDigest, Weights: weights.Weights, IsPreview: weights.IsPreview}
+	return next, checkManifest(manifest, manifestDigest, held, view)
 }
 
 // checkManifest refuses a manifest that contradicts the view or the held version, if there is one.
 func checkManifest(manifest protocol.Manifest, manifestDigest digest.Digest, held *heldVersion, view *timedView) error {
 	switch {
-	case manifest.Run == view.Run && manifest.Version >= view.Version && manifestDigest != view.Manifest:
+	case manifest.Run == view.Run && manifest.Version == view.Version && manifestDigest != view.Manifest:
 		return fmt.Errorf("manifest has digest %s, but the view names %s", manifestDigest, view.Manifest)
 	case held == nil:
 		return nil

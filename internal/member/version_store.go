@@ -2,28 +2,77 @@ package member
 
 import (
 	"bytes"
+	"encoding/json"
+	"fmt"
 	"os"
+	"slices"
 
 	"sparsemerge/internal/client/model"
-	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/weights"
 )
 
-// isCheckpointDue reports whether the log of version is too long, its checkpoint was deleted, or the trainer's next task needs
-// the version in one file.
-func (a *agent) isCheckpointDue(run *runState, version *heldVersion) bool {
-	number, length := version.getCheckpointNumber(), len(version.DeltaFactors)
-	return length > maximumLogLength || a.isLogTooLarge(run, kindVersionDelta, number, length) || !isFilePresent(a.getPath(run, kindVersion, number)) ||
-		(length > 0 && a.trainer.readsFiles.Load() && version.Number >= a.view.Load().Version)
+// maximumDifferenceCount replaces maximumLogLength for a preview, whose changes are smaller and more frequent.
+const maximumDifferenceCount = 128
+
+// heldVersion is the newest verified version or its preview: a dense checkpoint and the downloaded changes since. Its files
+// are recomputable, so they are not fsynced but verified after a start.
+type heldVersion struct {
+	Number    uint32        `json:"number"`
+	Manifest  digest.Digest `json:"manifest"`
+	IsPreview bool          `json:"is_preview,omitzero"`
+	// Weights is the digest of the held values.
+	Weights digest.Digest `json:"weights"`
+	// DeltaFactors has the factor of each delta after a version's checkpoint, or 0 for an empty round.
+	DeltaFactors []float32 `json:"delta_factors,omitempty"`
+	// DifferenceCount is the number of versions after a preview's checkpoint. The file of each has its grids as a line of
+	// JSON, and then its difference, unless the round was empty.
+	DifferenceCount int `json:"difference_count,omitzero"`
+
+	vector *sharedVector // always set in a verified version that has a log
 }
 
-// storeVersion commits next, whose verified weights are values. delta is the last of its log, or nil if that needs no new file.
-func (a *agent) storeVersion(run *runState, next heldVersion, values []float32, delta []byte) error {
-	kind, content := kindVersionDelta, delta
-	if len(next.DeltaFactors) == 0 || a.isCheckpointDue(run, &next) {
-		next.DeltaFactors, kind, content = nil, kindVersion, weights.ViewBytes(values)
+func (v *heldVersion) getLogLength() int { return len(v.DeltaFactors) + v.DifferenceCount }
+
+func (v *heldVersion) getCheckpointNumber() uint64 {
+	return uint64(v.Number) - uint64(v.getLogLength())
+}
+
+func (v *heldVersion) getCheckpointKind() fileKind {
+	if v.IsPreview {
+		return kindPreview
 	}
-	next.vector = a.retainVector(values, len(next.DeltaFactors))
+	return kindVersion
+}
+
+// appendChange returns the successor of v and the content of its last log file. A change that skips versions, or that starts a
+// preview, starts a new log.
+func (v *heldVersion) appendChange(change *versionChange, values digest.Digest) (next *heldVersion, logEntry []byte) {
+	next = &heldVersion{Number: change.Version, Manifest: change.ManifestDigest, IsPreview: change.isPreview, Weights: values}
+	if !change.isPreview {
+		next.DeltaFactors, logEntry = append(slices.Clone(v.DeltaFactors), change.Manifest.GetFactor()), change.content
+	} else if v.IsPreview && next.Number == v.Number+1 {
+		grids, _ := json.Marshal(change.Manifest.Preview.Grids) // They were decoded from JSON.
+		next.DifferenceCount, logEntry = v.DifferenceCount+1, slices.Concat(grids, []byte("\n"), change.content)
+	}
+	return next, logEntry
+}
+
+// isCheckpointDue reports whether the log of version is too long, its checkpoint was deleted, or the trainer's next task needs
+// the values in one file.
+func (a *agent) isCheckpointDue(run *runState, version *heldVersion) bool {
+	number, length := version.getCheckpointNumber(), version.getLogLength()
+	return len(version.DeltaFactors) > maximumLogLength || length > maximumDifferenceCount || a.isLogTooLarge(run, kindVersionDelta, number, length) ||
+		!isFilePresent(a.getPath(run, version.getCheckpointKind(), number)) || (length > 0 && a.trainer.readsFiles.Load() && version.Number >= a.view.Load().Version)
+}
+
+// storeVersion commits next, whose verified weights are values. logEntry is the last of its log, or nil if that needs no new file.
+func (a *agent) storeVersion(run *runState, next heldVersion, values []float32, logEntry []byte) error {
+	kind, content := kindVersionDelta, logEntry
+	if next.getLogLength() == 0 || a.isCheckpointDue(run, &next) {
+		next.DeltaFactors, next.DifferenceCount, kind, content = nil, 0, next.getCheckpointKind(), weights.ViewBytes(values)
+	}
+	next.vector = a.retainVector(values, next.getLogLength())
 	a.onStep("version.before_write")
 	if content != nil {
 		if err := writeRecomputableContent(a.getPath(run, kind, uint64(next.Number)), content); err != nil {
@@ -42,39 +91,51 @@ func (a *agent) setVerifiedVersion(held *heldVersion) {
 	a.changes.NotifySubscribers()
 }
 
-// takeHeldVersion gives destination its Values, and makes it Valid if they are those of a held version. It hashes the
-// values that it reads from files. The caller then stores a version or resets verifiedVersion.
+// takeHeldVersion gives destination its Values, and makes it Valid if they are the held ones. It hashes the values that it
+// reads from files. The caller then stores a version or resets verifiedVersion.
 func (a *agent) takeHeldVersion(run *runState, destination *model.Model) error {
 	held := run.Version
 	if held != nil && held == a.verifiedVersion.Load() && held.vector != nil {
-		destination.Values, destination.Valid, destination.Version, destination.Weights = held.vector.takeValues(), true, held.Number, held.Weights
+		destination.Values = held.vector.takeValues()
+	} else if destination.Values = allocateVector(run.ParameterCount); held == nil {
 		return nil
-	}
-	if destination.Values = allocateVector(run.ParameterCount); held == nil {
-		return nil
-	}
-	if err := a.replayVersion(run, destination); err != nil {
+	} else if err := a.replayVersion(run, destination); err != nil {
 		return err
+	} else if actual := weights.ComputeDigest(destination.Partitioning, destination.Values); actual != held.Weights {
+		return fmt.Errorf("the files of version %d have digest %s, expected %s", held.Number, actual, held.Weights)
 	}
-	return destination.ValidateWeights(protocol.Manifest{Version: held.Number, Weights: held.Weights})
+	destination.Valid, destination.IsPreview, destination.Version, destination.Weights = true, held.IsPreview, held.Number, held.Weights
+	return nil
 }
 
 func (a *agent) replayVersion(run *runState, destination *model.Model) error {
-	number, values := run.Version.getCheckpointNumber(), destination.Values
-	if err := readVector(a.getPath(run, kindVersion, number), values); err != nil {
+	held, values := run.Version, destination.Values
+	if err := readVector(a.getPath(run, held.getCheckpointKind(), held.getCheckpointNumber()), values); err != nil {
 		return err
 	}
-	for _, factor := range run.Version.DeltaFactors {
-		if number++; factor == 0 {
+	for index := range held.getLogLength() {
+		if !held.IsPreview && held.DeltaFactors[index] == 0 {
 			continue
 		}
-		delta, err := os.ReadFile(a.getPath(run, kindVersionDelta, number))
-		if err != nil {
-			return err
+		content, err := os.ReadFile(a.getPath(run, kindVersionDelta, held.getCheckpointNumber()+1+uint64(index)))
+		if err == nil && held.IsPreview {
+			err = replayDifference(destination, content)
+		} else if err == nil {
+			_, err = weights.ApplyDelta(destination.Partitioning, values, values, bytes.NewReader(content), held.DeltaFactors[index])
 		}
-		if _, err := weights.ApplyDelta(destination.Partitioning, values, values, bytes.NewReader(delta), factor); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func replayDifference(destination *model.Model, logEntry []byte) error {
+	line, difference, _ := bytes.Cut(logEntry, []byte("\n"))
+	var grids weights.Grids
+	err := json.Unmarshal(line, &grids)
+	if err == nil && len(difference) > 0 && len(grids) > 0 {
+		_, err = weights.ApplyDifference(destination.Partitioning, destination.Values, bytes.NewReader(difference), grids)
+	}
+	return err
 }

@@ -25,7 +25,7 @@ import (
 
 // memorySource offers one version's manifest and delta.
 type memorySource struct {
-	model.CatchUpSource
+	model.PreviewSource
 	manifest protocol.Manifest
 	delta    []byte
 }
@@ -96,7 +96,6 @@ func TestVersionIsHeldOnlyIfItsChainAndWeightsVerify(t *testing.T) {
 	view := fixture.publishVersion(t)
 	original := fixture.source.manifest
 	for expectedError, alter := range map[string]func(*protocol.Manifest){
-		"but the view names":      func(manifest *protocol.Manifest) { manifest.Version++ },
 		"manifest follows":        func(manifest *protocol.Manifest) { manifest.Previous[0]++ },
 		"but its manifest states": func(manifest *protocol.Manifest) { manifest.Scale /= 2 },
 	} {
@@ -105,6 +104,9 @@ func TestVersionIsHeldOnlyIfItsChainAndWeightsVerify(t *testing.T) {
 		require.Zero(t, fixture.agent.state.Load().Run.Version.Number)
 		fixture.source.manifest = original
 	}
+	otherView := *view
+	otherView.Manifest[0]++
+	require.ErrorContains(t, fixture.agent.synchronizeVersion(t.Context(), fixture.source, &otherView), "but the view names")
 	require.NoError(t, fixture.agent.synchronizeVersion(t.Context(), fixture.source, view))
 	stored, err := readState(fixture.agent.directory)
 	require.NoError(t, err)

@@ -23,15 +23,15 @@ type Source interface {
 	OpenCheckpoint(ctx context.Context, run protocol.RunID, plan protocol.DownloadPlan) (io.ReadCloser, error)
 }
 
-// Model is a copy of one version. A caller that restores Values from its own storage sets Version and calls ValidateWeights.
+// Model is a copy of one version or of its preview.
 type Model struct {
 	Run          protocol.RunID
 	Partitioning *codec.Partitioning
 	Values       []float32
-	// Valid is true while Values hold exactly Version, whose weights digest is Weights.
-	Valid   bool
-	Version uint32
-	Weights digest.Digest
+	// Valid is true while Values, whose digest is Weights, hold exactly Version or, with IsPreview, its preview.
+	Valid, IsPreview bool
+	Version          uint32
+	Weights          digest.Digest
 }
 
 // NewModel returns a model that holds no version yet.
@@ -43,13 +43,8 @@ func NewModel(run protocol.RunID, parameterCount int) (*Model, error) {
 	return &Model{Run: run, Partitioning: partitioning, Values: make([]float32, parameterCount)}, nil
 }
 
-// ValidateWeights marks the model as holding manifest's version if Values have that version's weights digest.
-func (m *Model) ValidateWeights(manifest protocol.Manifest) error {
-	return m.setVersion(manifest, weights.ComputeDigest(m.Partitioning, m.Values))
-}
-
 func (m *Model) setVersion(manifest protocol.Manifest, actual digest.Digest) error {
-	m.Valid, m.Version, m.Weights = actual == manifest.Weights, manifest.Version, actual
+	m.Valid, m.IsPreview, m.Version, m.Weights = actual == manifest.Weights, false, manifest.Version, actual
 	if !m.Valid {
 		return fmt.Errorf("weights digest of version %d is %s, but its manifest states %s", manifest.Version, actual, manifest.Weights)
 	}
@@ -59,7 +54,7 @@ func (m *Model) setVersion(manifest protocol.Manifest, actual digest.Digest) err
 // SynchronizeVersion moves the model to version by the cheaper of the delta chain and a checkpoint. After an error the model
 // holds an intermediate version or is not Valid, and another call continues from there.
 func (m *Model) SynchronizeVersion(ctx context.Context, source Source, version uint32) error {
-	if m.Valid && m.Version == version {
+	if m.Valid = m.Valid && !m.IsPreview; m.Valid && m.Version == version {
 		return nil
 	}
 	// The delta of the next version is the usual case, and needs no plan.
@@ -97,11 +92,14 @@ func (m *Model) loadCheckpoint(ctx context.Context, source Source, plan protocol
 		return err
 	}
 	defer reader.Close()
-	m.Valid = false
-	if err := weights.ReadCheckpoint(reader, m.Values); err != nil {
+	read := weights.ReadCheckpoint
+	if m.Valid = false; plan.IsCompressed {
+		read = weights.ReadCompressedCheckpoint
+	}
+	if err := read(reader, m.Values); err != nil {
 		return err
 	}
-	return m.ValidateWeights(manifest)
+	return m.setVersion(manifest, weights.ComputeDigest(m.Partitioning, m.Values))
 }
 
 func (m *Model) applyDeltas(ctx context.Context, source Source, version uint32) error {
@@ -133,20 +131,12 @@ func (m *Model) downloadDelta(ctx context.Context, source Source, manifest proto
 	return m.ApplyDelta(manifest, delta)
 }
 
-// ApplyDelta applies the delta of the next version, and verifies the result against manifest.
-func (m *Model) ApplyDelta(manifest protocol.Manifest, delta io.Reader) error {
-	if err := m.AdvanceVersion(manifest, delta); err != nil {
-		return err
+// ApplyDelta applies the delta of the next version, and verifies the result against manifest. delta is not read for an empty round.
+func (m *Model) ApplyDelta(manifest protocol.Manifest, delta io.Reader) (err error) {
+	if m.Valid = false; manifest.HasDelta() {
+		if m.Weights, err = weights.ApplyDelta(m.Partitioning, m.Values, m.Values, delta, manifest.GetFactor()); err != nil {
+			return err
+		}
 	}
 	return m.setVersion(manifest, m.Weights)
-}
-
-// AdvanceVersion applies the delta of the next version without comparing the result with manifest.Weights, which the
-// publisher does not know yet. delta is not read for an empty round.
-func (m *Model) AdvanceVersion(manifest protocol.Manifest, delta io.Reader) (err error) {
-	if manifest.HasDelta() {
-		m.Weights, err = weights.ApplyDelta(m.Partitioning, m.Values, m.Values, delta, manifest.GetFactor())
-	}
-	m.Valid, m.Version = err == nil, manifest.Version
-	return err
 }

@@ -18,7 +18,7 @@ const (
 	// shortestTrainingSeconds bounds the rate of versions of a small adapter.
 	shortestTrainingSeconds = 1
 	// firstDeltaUpdateCount is the assumed size of a delta, in updates, so that round 1 trains as long as the later ones.
-	firstDeltaUpdateCount = 4
+	firstDeltaUpdateCount = 1.5
 	// largestDeltaShare is the share of a round that its delta may take on the slowest supported link. The rest lets a
 	// member catch up; an agent reports its link as too slow above 0.9.
 	largestDeltaShare = 0.8
@@ -49,7 +49,7 @@ func computeRoundLength(run *round.Run, next *round.Round) (trainingSeconds, rou
 	settings, uploadSize := run.Settings, int64(next.Descriptor.Plan.ByteLimit)
 	deltaSize := findDeltaSize(run)
 	if deltaSize == 0 && settings.TrainingSeconds == 0 {
-		deltaSize = firstDeltaUpdateCount * uploadSize
+		deltaSize = int64(firstDeltaUpdateCount * float64(uploadSize))
 	}
 	transferSeconds := getTransferSeconds(run, uploadSize+deltaSize)
 	isFixed := hasFixedSteps(run)
@@ -77,10 +77,10 @@ func computeRoundLength(run *round.Run, next *round.Round) (trainingSeconds, rou
 	return trainingSeconds, min(max(roundSeconds, getTransferSeconds(run, deltaSize)/largestDeltaShare), longestSeconds)
 }
 
-// findDeltaSize returns the size of the newest retained delta, or 0. An empty round has no delta.
+// findDeltaSize returns the size of the newest retained download of a round, or 0. An empty round has none.
 func findDeltaSize(run *round.Run) int64 {
 	for age := range uint32(len(run.Retained.Deltas)) {
-		if size := run.Retained.Deltas[run.GetVersion()-age].Size; size > 0 {
+		if size := run.GetRoundDownload(run.GetVersion() - age).Size; size > 0 {
 			return size
 		}
 	}

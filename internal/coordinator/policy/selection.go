@@ -18,7 +18,7 @@ func PlanSelection(run *round.Run) *round.RecordSelection {
 	}
 	if run.Ending != protocol.RunFinished {
 		selection.Pause = reports.FindPause(evaluation.LastPauseVersion)
-	} else if run.HasLastWeights(reports.BestVersion) {
+	} else if run.HasLastWeights(reports.BestVersion) && !reports.HasPreviewScore(reports.BestVersion) {
 		selection.Result = &protocol.RunResult{Version: lastVersion, LastVersion: lastVersion}
 	} else if version, isDecided := reports.SelectResult(lastVersion); isDecided {
 		selection.Result = &protocol.RunResult{Version: version, LastVersion: lastVersion}

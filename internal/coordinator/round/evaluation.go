@@ -52,7 +52,7 @@ func (e *Evaluation) AddScore(member uint32, evaluation protocol.Evaluation) {
 		e.Reports[member] = comparison.Report{BaseLoss: evaluation.BaseLoss, IsPublic: evaluation.IsPublic, Scores: map[uint32]comparison.Score{}}
 		e.SampleCounts[member]++
 	}
-	e.Reports[member].Scores[evaluation.Version] = comparison.Score{Loss: evaluation.Loss, Damage: evaluation.Damage}
+	e.Reports[member].Scores[evaluation.Version] = comparison.Score{Loss: evaluation.Loss, Damage: evaluation.Damage, IsPreview: evaluation.IsPreview}
 }
 
 // isTrainer reports whether member belongs to the voters. Until an update is saved all members do, so that the first to
@@ -119,6 +119,7 @@ func (r *Run) GetComparison() comparison.Comparison {
 }
 
 // Evaluate stores a member's first evaluation, on one sample, of an open version, the start or the best version.
+// That of a version replaces that of its preview.
 type Evaluate struct {
 	Run        protocol.RunID      `json:"run"`
 	Member     uint32              `json:"member"`
@@ -135,10 +136,11 @@ func (c *Evaluate) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, err
 	}
 	score.IsPublic = score.IsPublic || run.Settings.Privacy.IsRequired()
+	score.IsPreview = score.IsPreview && score.Version != e.StartVersion
 	isNew := e.SampleCounts[c.Member] < initialSampleLimit+run.GetVersion()
 	if report := e.Reports[c.Member]; report.MatchesSample(score) {
-		_, isReported := report.Scores[score.Version]
-		isNew = !isReported
+		earlier, isReported := report.Scores[score.Version]
+		isNew = !isReported || (earlier.IsPreview && !score.IsPreview)
 	}
 	if !isNew || (score.Version < e.FirstOpenVersion && score.Version != e.StartVersion && score.Version != e.getFallbackVersion()) {
 		return decision{}, nil

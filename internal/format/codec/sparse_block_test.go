@@ -1,8 +1,6 @@
 package codec_test
 
 import (
-	"bytes"
-	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -43,20 +41,12 @@ func TestSparseDeltaRoundTrip(t *testing.T) {
 	})
 }
 
-func TestSparseDeltaIsNearTheEntropyAndCanBeCut(t *testing.T) {
+func TestSparseDeltaIsNearTheEntropy(t *testing.T) {
 	for _, deviation := range []float64{0.7, 2, 5, 8} {
 		sums, occupied := generateSparseSums(newPartitioning(t, 2*codec.MaximumBlockLength+5), deviation)
 		delta := encodeDelta(t, sums)
 		ratio := 8 * float64(len(delta)) / float64(len(occupied)) / computeEntropy(occupied)
 		t.Logf("deviation %v: %d bytes, %.4f of the entropy; %d bytes in format 1", deviation, len(delta), ratio, len(encodeDelta(t, sums)))
 		require.Less(t, ratio, 1.01)
-
-		prefix, err := codec.CutDelta(bytes.NewReader(delta), 1)
-		require.NoError(t, err)
-		content, err := io.ReadAll(prefix)
-		require.NoError(t, err)
-		decoded, err := codectest.DecodeDelta(newPartitioning(t, codec.MaximumBlockLength), content)
-		require.NoError(t, err)
-		require.True(t, slices.Equal(sums[:codec.MaximumBlockLength], decoded), "sums differ")
 	}
 }

@@ -19,6 +19,8 @@ type Evaluation struct {
 	BaseLoss float64 `json:"base_loss"` // of the base model without the adapter
 	// IsPublic is true if both losses are of the run's public text, which is all that a private member may report.
 	IsPublic bool `json:"is_public,omitzero"`
+	// IsPreview is true if the loss is that of the version's preview. It can warn and nominate a best version, but is no vote.
+	IsPreview bool `json:"is_preview,omitzero"`
 	// Damage measures, on public data, a harm that Loss does not show, such as answers that no longer end.
 	Damage float64 `json:"damage,omitzero"`
 }

@@ -96,7 +96,7 @@ type RunSettings struct {
 func GetDefaultRunSettings() RunSettings {
 	return RunSettings{
 		DurationSeconds: 3600, QuorumPercent: 60, MinimumMembers: 3, DeadlineSeconds: 600, Overlap: true, SlowestLinkMbit: 5, WeightCap: 2_000_000,
-		CheckpointInterval: 10, VersionRetention: 20, PayloadRetention: 3, Screening: true, Learning: GetDefaultLearningSettings(),
+		CheckpointInterval: 32, VersionRetention: 64, PayloadRetention: 3, Screening: true, Learning: GetDefaultLearningSettings(),
 		WeightCapRatio: 1, Privacy: Privacy{Delta: defaultPrivacyDelta},
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"io"
 	"math"
+	"slices"
 
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
@@ -62,13 +63,18 @@ func visitChunks(start, end int, visit func(index, start, end int)) {
 	}
 }
 
-// RoundVersion sets destination to the preview of version, and returns its digest. destination may be version.
+// RoundVersion sets destination to the preview of version, and returns its digest. destination may be version, or nil.
 func RoundVersion(p *codec.Partitioning, destination, version []float32, grids Grids) digest.Digest {
 	chunkDigests := make([]digest.Digest, countChunks(len(version)))
-	parallel.RunLoop(len(chunkDigests), func(index int) {
-		chunk := getChunk(destination, index)
-		visitStripes(index*chunkLength, index*chunkLength+len(chunk), func(start, end int) { grids.roundStripe(p, start, destination[start:], version[start:end]) })
-		chunkDigests[index] = digest.ComputeSHA256(ViewBytes(chunk))
+	_ = parallel.RunTasks(len(chunkDigests), func(buffer *[]float32, index int) error { // No task fails.
+		source, chunkStart := getChunk(version, index), index*chunkLength
+		if destination != nil {
+			*buffer = destination[chunkStart:]
+		}
+		*buffer = slices.Grow((*buffer)[:0], len(source))[:len(source)]
+		visitStripes(0, len(source), func(start, end int) { grids.roundStripe(p, chunkStart+start, (*buffer)[start:], source[start:end]) })
+		chunkDigests[index] = digest.ComputeSHA256(ViewBytes(*buffer))
+		return nil
 	})
 	return combineDigests(p, chunkDigests)
 }

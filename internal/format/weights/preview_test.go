@@ -54,6 +54,7 @@ func TestEveryWayLeadsToTheRoundedVersion(t *testing.T) {
 			addScaledSums(exact, exact, sums, 2e-4)
 			require.Equal(t, ComputeDigest(p, exact), advance.Weights)
 			require.Equal(t, RoundVersion(p, expected, exact, grids), advance.PreviewWeights)
+			require.Equal(t, RoundVersion(p, nil, exact, grids), advance.PreviewWeights)
 			for index, value := range exact {
 				grid := float64(grids.getRounder(p, index).grid)
 				if limit := grid/2 + 3e-7*(grid+math.Abs(float64(value))); math.Abs(float64(expected[index])-float64(value)) > limit {

@@ -70,6 +70,24 @@ func (c Comparison) castVote(report Report, version uint32, getTolerance func(re
 	return voteMissing
 }
 
+// castResultVote is castVote on the scores of exact versions. The start has no preview.
+func (c Comparison) castResultVote(report Report, lastVersion uint32) vote {
+	if report.Scores[lastVersion].IsPreview || !report.hasExactReference(c.BestVersion) {
+		return voteMissing
+	}
+	return c.castVote(report, lastVersion, getResultTolerance)
+}
+
+// HasPreviewScore reports whether a voter has evaluated only the preview of version.
+func (c Comparison) HasPreviewScore(version uint32) bool {
+	for _, report := range c.Reports {
+		if report.Scores[version].IsPreview {
+			return true
+		}
+	}
+	return false
+}
+
 func getZeroTolerance(Report, uint32) float64 { return 0 }
 
 func getResultTolerance(report Report, reference uint32) float64 {
@@ -104,11 +122,19 @@ func (c Comparison) SelectBestVersion(candidates []uint32) (bestVersion uint32, 
 }
 
 // SelectResult returns lastVersion if most voters accept it, and BestVersion if at least half reject it. The two exclude
-// each other, and one holds once every voter has voted.
+// each other, and one holds once every voter has voted. Previews may have nominated BestVersion, so the start replaces it
+// if at least half find the version itself worse.
 func (c Comparison) SelectResult(lastVersion uint32) (version uint32, isDecided bool) {
-	counts := map[vote]int{}
+	counts, refutingCount := map[vote]int{}, 0
 	for _, report := range c.Reports {
-		counts[c.castVote(report, lastVersion, getResultTolerance)]++
+		counts[c.castResultVote(report, lastVersion)]++
+		best, hasBest := report.Scores[c.BestVersion]
+		if _, hasStart := report.Scores[c.StartVersion]; hasStart && hasBest && !best.IsPreview && c.isWorse(report, c.BestVersion, c.StartVersion, 0) {
+			refutingCount++
+		}
+	}
+	if refutingCount > 0 && 2*refutingCount >= len(c.Reports) {
+		c.BestVersion = c.StartVersion
 	}
 	if 2*counts[voteAccept] > len(c.Reports) {
 		return lastVersion, true
@@ -120,7 +146,7 @@ func (c Comparison) SelectResult(lastVersion uint32) (version uint32, isDecided 
 func (c Comparison) HasVoted(member, lastVersion uint32) bool {
 	report := c.Reports[member]
 	_, hasVersion := report.Scores[lastVersion]
-	return (hasVersion && !c.hasRelevantLoss(report)) || c.castVote(report, lastVersion, getResultTolerance) != voteMissing
+	return (hasVersion && !c.hasRelevantLoss(report)) || c.castResultVote(report, lastVersion) != voteMissing
 }
 
 // FindMissingVersion returns a version of which member needs a score in order to vote. finalVersion is nil until the run
@@ -141,8 +167,11 @@ func (c Comparison) FindMissingVersion(member uint32, finalVersion *uint32) (ver
 	if finalVersion == nil {
 		return 0, false
 	}
-	_, hasScore := own.Scores[*finalVersion] // The run can be extended and finish again during one evaluation.
-	return *finalVersion, !hasScore
+	if !own.hasExactReference(c.BestVersion) {
+		return c.BestVersion, true
+	}
+	score, hasScore := own.Scores[*finalVersion] // The run can be extended and finish again during one evaluation.
+	return *finalVersion, !hasScore || score.IsPreview
 }
 
 // FindWarning returns nil unless the newest score of most voters is clearly worse than that of the best version.

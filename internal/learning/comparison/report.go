@@ -13,8 +13,9 @@ const sampleTolerance = 1e-4
 
 // Score is one member's measurement of one version. The fields are those of protocol.Evaluation.
 type Score struct {
-	Loss   float64 `json:"loss"`
-	Damage float64 `json:"damage,omitzero"`
+	Loss      float64 `json:"loss"`
+	Damage    float64 `json:"damage,omitzero"`
+	IsPreview bool    `json:"is_preview,omitzero"`
 }
 
 // Report has one member's scores, by version, on the one sample that BaseLoss and IsPublic identify.
@@ -40,6 +41,12 @@ func (r Report) findReference(limit uint32) (reference uint32, isFound bool) {
 		}
 	}
 	return reference, isFound
+}
+
+// hasExactReference reports whether the reference of limit exists, and is the score of a version and not of a preview.
+func (r Report) hasExactReference(limit uint32) bool {
+	reference, isFound := r.findReference(limit)
+	return isFound && !r.Scores[reference].IsPreview
 }
 
 // listNewestVersions returns the newest count versions that have a score, or all if there are fewer.

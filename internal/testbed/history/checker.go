@@ -29,6 +29,7 @@ const (
 	StableReceipts  Guarantee = "stable_receipts"
 	VersionOrder    Guarantee = "version_order"
 	WeightedSum     Guarantee = "weighted_sum"
+	Preview         Guarantee = "preview"
 	RoundClose      Guarantee = "round_close"
 	LateUpdates     Guarantee = "late_updates"
 	Admission       Guarantee = "admission"
@@ -99,6 +100,7 @@ type Checker struct {
 
 	// Only CheckVersion uses these.
 	previousValues []float32
+	previousGrids  []float32
 	sums           []int32
 }
 

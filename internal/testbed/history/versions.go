@@ -93,6 +93,7 @@ func (c *Checker) CheckVersion(version Version) error {
 	if !c.config.IsPartial {
 		c.checkScale(manifest)
 	}
+	c.checkPreview(manifest, version.Values)
 	copy(c.previousValues, version.Values)
 	return nil
 }

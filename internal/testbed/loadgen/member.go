@@ -175,23 +175,44 @@ func (m *member) resendFirstUpload(ctx context.Context) error {
 	return err
 }
 
-// downloadVersion brings the member to version.
+// downloadVersion brings the member to the preview of version or of a later one.
 func (m *member) downloadVersion(ctx context.Context, version uint32) error {
 	startTime := time.Now()
-	err := m.workload.retryDownload(ctx, version, func() error {
-		if m.model != nil {
-			return m.model.SynchronizeVersion(ctx, recordingSource{m.client, m.workload.Checker}, version)
+	for m.version < version {
+		if err := m.workload.retryDownload(ctx, version, func() error { return m.downloadStep(ctx, version) }); err != nil {
+			return err
 		}
-		return m.discardVersions(ctx, version)
-	})
-	if err != nil {
-		return err
+		m.heldVersion.Store(m.version)
+		m.changes.NotifySubscribers()
 	}
-	m.version = version
-	m.heldVersion.Store(version)
-	m.changes.NotifySubscribers()
 	m.workload.recorder.recordDownload(version, time.Since(startTime), m.model != nil)
 	return nil
+}
+
+// downloadStep makes the requests of an agent on its way to version. Without a model, it verifies the digests but keeps no bytes.
+func (m *member) downloadStep(ctx context.Context, version uint32) error {
+	source := recordingSource{m.client, m.workload.Checker}
+	if m.model != nil {
+		err := m.model.SynchronizePreview(ctx, source, m.version+1, version)
+		if protocol.GetCode(err) == protocol.CodeGone {
+			err = m.model.SynchronizeVersion(ctx, source, version)
+		}
+		if err == nil {
+			m.version = m.model.Version
+		}
+		return err
+	}
+	step, err := model.FindPreviewStep(ctx, source, m.workload.Run, &m.version, version)
+	if protocol.GetCode(err) == protocol.CodeGone {
+		return m.discardVersions(ctx, version)
+	}
+	if err == nil && step.Blob.Size > 0 {
+		err = discardDownload(m.client.OpenDownload(ctx, m.workload.Run, step.Blob))
+	}
+	if err == nil {
+		m.version = step.Version
+	}
+	return err
 }
 
 // retryDownload repeats a download that received wrong bytes, as an agent does.

@@ -317,7 +317,7 @@ func (r *recorder) recordManifest(manifest protocol.Manifest, members []*member)
 	}
 	r.roundCount++
 	r.counts[countMergedUpdates] += len(manifest.Updates)
-	r.deltaSizes = append(r.deltaSizes, float32(manifest.Delta.Size))
+	r.deltaSizes = append(r.deltaSizes, float32(cmp.Or(manifest.Preview.Difference, manifest.Delta).Size))
 	for _, m := range members {
 		if _, found := manifest.FindUpdate(m.id); found {
 			r.savedCounts[m.id]++

@@ -18,6 +18,7 @@ import (
 	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/operator"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/testbed/history"
@@ -230,11 +231,8 @@ func (w *Workload) createAndDownloadRun(ctx context.Context) (err error) {
 			return err
 		}
 		copy(m.model.Values, w.values) // An emulated link would take minutes for version 0.
-		manifest, _, err := m.client.GetManifest(ctx, w.Run, 0)
-		if err != nil {
-			return err
-		}
-		return m.model.ValidateWeights(manifest)
+		m.model.Valid, m.model.Weights = true, weights.ComputeDigest(w.partitioning, w.values)
+		return nil
 	})
 }
 

@@ -71,6 +71,7 @@ func (w *Workload) StartTrainer(directory string, member uint32) *Trainer {
 		workload: w, member: member, directory: directory, client: agent.NewTrainerClient(directory),
 		ledger: history.NewLedger(w.config.ParameterCount), task: agent.Task{Sequence: 1}, lossRounds: map[uint32]bool{},
 	}
+	t.client.TakesPreviews = true
 	if member%2 == 0 {
 		t.client.Mode = agent.ModePipelined
 	}
@@ -194,6 +195,9 @@ func (t *Trainer) checkTask(ctx context.Context, task *agent.Task) error {
 		}
 	}
 
+	if version.IsPreview {
+		manifest.Weights = manifest.Preview.Weights
+	}
 	if task.Version < t.task.Version || version.Version < task.Version || weights.ComputeDigest(w.partitioning, version.Values) != manifest.Weights {
 		w.Checker.ReportViolation(history.VersionOrder, "agent %d offered version %d after version %d; its weights must have digest %s",
 			t.member, task.Version, t.task.Version, manifest.Weights)
@@ -289,11 +293,11 @@ func (t *Trainer) readVersion(ctx context.Context, task *agent.Task) (version ag
 		}
 		return version, err
 	}
-	content, err := os.ReadFile(task.VersionPath)
+	content, err := os.ReadFile(task.VersionPath + task.PreviewPath)
 	if err != nil {
 		return version, err
 	}
-	version = agent.Vector{Version: task.Version, Values: make([]float32, t.workload.config.ParameterCount)}
+	version = agent.Vector{Version: task.Version, IsPreview: task.PreviewPath != "", Values: make([]float32, t.workload.config.ParameterCount)}
 	_, err = binary.Decode(content, binary.LittleEndian, version.Values)
 	return version, err
 }
