@@ -150,6 +150,7 @@ func printVerification(output io.Writer, summary evidence.Summary) {
 		fmt.Fprintln(output, "Keys\tonly a replaced key vouches for this evidence; unless you have kept it since before the rotation, export it again")
 	}
 	fmt.Fprintf(output, "Weights\tversions %d to %d match their manifests\n", summary.BaseVersion, summary.Version)
+	fmt.Fprintf(output, "Previews\t%d are the rounding of their version, on the grids that its delta gives\n", summary.PreviewCount)
 	if summary.SummedRoundCount == 0 {
 		fmt.Fprintln(output, "Sums\tnot checked: the evidence has no updates")
 	} else {

@@ -28,11 +28,11 @@ type catchUpFixture struct {
 }
 
 // startCatchUp retains so few deltas that only previews can bring a member back. Its updates are as dense as the sums of a large round.
-func startCatchUp(t *testing.T) *catchUpFixture {
+func startCatchUp(t *testing.T, slowestLinkMbit float64) *catchUpFixture {
 	f := &catchUpFixture{testCluster: startCluster(t), proxy: startProxy(t)}
 	f.parameterCount, f.returning, f.other = catchUpParameterCount, f.joinMember("firm 0", f.proxy.URL), f.joinMember("firm 1", "")
 	f.createRun(func(settings *protocol.RunSettings) {
-		settings.QuorumPercent, settings.TrainingSeconds, settings.SlowestLinkMbit = 50, shortestTrainingSeconds, 1000
+		settings.QuorumPercent, settings.TrainingSeconds, settings.SlowestLinkMbit = 50, shortestTrainingSeconds, slowestLinkMbit
 		settings.CheckpointInterval, settings.VersionRetention, settings.PayloadRetention = 2, 2, 2
 		settings.Learning.PartitionPeriod, settings.Learning.StepRatio = 4, 0.3
 	})
@@ -69,46 +69,53 @@ func (f *catchUpFixture) measureCatchUp(previousBytes int64, version uint32) int
 
 func TestNewAndReturningMembersFetchNeitherFloat32NorEachRound(t *testing.T) {
 	t.Parallel()
-	f := startCatchUp(t)
+	f := startCatchUp(t, 1000)
 	version, _ := f.advanceRun(5)
 	newBytes := f.measureCatchUp(0, version)
 	require.Less(t, newBytes, int64(denseSize/4))
 	version, differenceBytes := f.advanceRun(16)
 	returningBytes := f.measureCatchUp(newBytes, version)
 	t.Logf("new member: %d bytes; after 16 rounds of %d bytes in all: %d", newBytes, differenceBytes, returningBytes)
-	require.Less(t, returningBytes, min(differenceBytes/2, newBytes))
+	require.Less(t, returningBytes, differenceBytes/2)
+	keyframe, err := f.Operator.Client.GetPreviewStep(t.Context(), f.run, nil)
+	require.NoError(t, err)
+	require.Less(t, returningBytes, keyframe.Blob.Size)
 }
 
-// Each round ends once the link has carried its bytes, so the speed of the machine does not matter.
-func TestMemberWhoseLinkCarriesHalfOfEachDifferenceStaysWithin24Versions(t *testing.T) {
+// Each round ends once the link has carried its bytes, so the speed of the machine does not matter. By each round's
+// difference, the member would be 16 versions behind at version 33, and further with each later one.
+func TestMemberWhoseLinkCarriesHalfOfEachDifferenceKeepsArriving(t *testing.T) {
 	t.Parallel()
-	f := startCatchUp(t)
+	f := startCatchUp(t, 0.1)
 	version, _ := f.advanceRun(1)
 	f.returning.startAgent()
-	f.returning.waitForStatus("the member has joined", func(status member.Status) bool { return status.Version == version })
+	status := f.returning.waitForStatus("the member has joined", func(status member.Status) bool { return status.Version == version })
 	f.proxy.downloadAllowance.Store(0)
-	for range 40 {
-		version, differenceBytes := f.advanceRun(1)
-		f.proxy.downloadAllowance.Add(differenceBytes/2 + 4000) // Views and manifests are large beside this small adapter.
-		status := f.returning.waitForStatus("the allowance is used", func(status member.Status) bool {
+	for version < 33 || version >= status.Version+16 {
+		var differenceBytes int64
+		version, differenceBytes = f.advanceRun(1)
+		require.Less(t, version, uint32(64))
+		f.proxy.downloadAllowance.Add(differenceBytes / 2)
+		status = f.returning.waitForStatus("the allowance is used", func(status member.Status) bool {
 			return f.proxy.downloadAllowance.Load() <= 0 || status.Version == version
 		})
-		require.LessOrEqual(t, version, status.Version+24)
 	}
+	t.Logf("version %d at %d", status.Version, version)
 }
 
 func TestSlowLinkIsReportedAndGetsTheExactLastVersion(t *testing.T) {
 	t.Parallel()
 	const linkMbit = 1
-	f := startCatchUp(t)
+	f := startCatchUp(t, 1000)
 	f.advanceRun(1)
-	f.proxy.downloadLimiter.SetLimit(linkMbit * bytesPerMegabit)
+	f.proxy.downloadAllowance.Store(100_000)
 	f.returning.startAgent()
-	for status := f.getStatus(); !strings.Contains(status.LastError, "lower slowest_link_mbit"); status = f.getStatus() {
-		version, _ := f.advanceRun(1)
-		require.Less(t, version, uint32(300))
-	}
-	require.Less(t, f.getStatus().RequiredLinkMbit, 1.2*linkMbit)
+	f.returning.waitForStatus("the download has begun", func(status member.Status) bool { return status.Download != nil })
+	f.advanceRun(16)
+	f.proxy.downloadLimiter.SetLimit(linkMbit * bytesPerMegabit)
+	f.proxy.downloadAllowance.Store(unlimitedAllowance)
+	reported := f.returning.waitForStatus("the link is reported", func(status member.Status) bool { return strings.Contains(status.LastError, "lower slowest_link_mbit") })
+	require.Less(t, reported.RequiredLinkMbit, 1.2*linkMbit)
 	waitUntil(t, "the operator is told", func() bool {
 		f.advanceRun(1)
 		status, err := f.Operator.Client.GetStatus(t.Context())
@@ -164,7 +171,7 @@ func TestMemberFollowsARunThatStopsAndResumesItsPreviews(t *testing.T) {
 
 func TestRestartedAgentReplaysItsPreviewAndReplacesADamagedOne(t *testing.T) {
 	t.Parallel()
-	f := startCatchUp(t)
+	f := startCatchUp(t, 1000)
 	f.returning.trainer.Mode = member.ModePipelined
 	version, _ := f.advanceRun(1)
 	f.measureCatchUp(0, version)

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/member"
 )
 
@@ -152,8 +151,7 @@ func TestPipelinedAgentKilledAtEveryWriteOfItsLogsConservesMass(t *testing.T) {
 			"residual.before_write", "delta.before_commit", "delta.after_commit", "version.before_write", "version.before_commit", "version.after_commit")
 		m.waitForStatus("the agent listens", func(member.Status) bool { return true })
 		require.NoError(t, m.trainer.SubmitDeltaRequest(t.Context(), request))
-		values := m.getVector(round, false)
-		require.Equal(t, m.getManifest(round).Weights, weights.ComputeDigest(m.getPartitioning(), values))
+		m.checkVector(m.waitForVector(round, false))
 	}
 	m.waitForTask()
 	m.checkInt8Conservation(roundCount)

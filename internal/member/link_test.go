@@ -35,12 +35,12 @@ func TestDeletedFilesAreRebuiltBeforeTheNextTask(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	m := cluster.joinMember("firm", "")
-	cluster.coordinateMap = []byte("map")
+	cluster.coordinateMap, m.trainer.TakesPreviews = []byte("map"), false
 	cluster.createRun(func(settings *protocol.RunSettings) { settings.Learning.StepAhead = 0.5 })
 	m.startAgent()
 	m.trainRounds(1)
 	task := m.waitForTask()
-	for _, path := range []string{task.SpecificationPath, task.CoordinateMapPath, task.PreviewPath, task.StartPath} {
+	for _, path := range []string{task.SpecificationPath, task.CoordinateMapPath, task.VersionPath, task.StartPath} {
 		expected, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.NoError(t, os.Remove(path))

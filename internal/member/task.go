@@ -36,6 +36,8 @@ type Task struct {
 	Run     protocol.RunID `json:"run_id"`
 	Round   uint32         `json:"round"`
 	Version uint32         `json:"version"`
+	// IsPreview is true if the agent holds only the preview of its version.
+	IsPreview bool `json:"is_preview"`
 	// Sequence identifies the task's delta. It increases by one with each accepted delta.
 	Sequence uint64 `json:"sequence"`
 
@@ -49,7 +51,7 @@ type Task struct {
 
 	// CoordinateMapPath is empty for a run without a coordinate map.
 	CoordinateMapPath string `json:"coordinate_map_path"`
-	// PreviewPath replaces VersionPath if the agent holds only the version's preview.
+	// PreviewPath replaces VersionPath in a task with IsPreview.
 	VersionPath string `json:"version_path"`
 	PreviewPath string `json:"preview_path"`
 	StartPath   string `json:"start_path"`
@@ -108,7 +110,7 @@ func (a *agent) describeTask(view *timedView, current *state, mode TrainerMode) 
 	}
 	task := &Task{
 		ID: fmt.Sprintf("%s-%d-finished", run.ID, view.Version), State: TaskFinished, Run: run.ID, Round: view.Version, Version: view.Version, Sequence: run.AcceptedSequence + 1,
-		RunTerms: a.getRunTerms(run, view), Weight: view.Member.Weight, CoordinateMapPath: a.getCoordinateMapPath(run),
+		RunTerms: a.getRunTerms(run, view), Weight: view.Member.Weight, CoordinateMapPath: a.getCoordinateMapPath(run), IsPreview: run.Version.IsPreview,
 	}
 	if run.Version.IsPreview && a.needsExactVersion(view) {
 		return nil

@@ -66,6 +66,7 @@ func newVersionFixture(t testing.TB, parameterCount int) *versionFixture {
 	fixture.source.delta, err = codec.EncodeDelta(partitioning, sums)
 	require.NoError(t, err)
 	fixture.source.manifest = protocol.Manifest{Plan: recipe.Plan{Step: 1}, Scale: 1, Updates: []protocol.SavedUpdate{{Weight: 1000}}}
+	fixture.source.manifest.Delta.Size = int64(len(fixture.source.delta))
 	held := &heldVersion{Manifest: getManifestDigest(0), Weights: weights.ComputeDigest(partitioning, fixture.values)}
 	initial := state{Run: runState{ID: protocol.NewRunID(), ParameterCount: parameterCount, Version: held}}
 	fixture.source.manifest.Run = initial.Run.ID

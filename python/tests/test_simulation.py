@@ -101,7 +101,9 @@ def test_arms_on_the_clock_use_their_duration(base_directory, contracts_director
 
     curve, baseline_arm = report["sparse"]["curve"], report[baseline.replace("-", "_")]
     seconds_per_byte = 8 * 40e6 / report["parameter_count"] / 5e6
-    transfers = np.array([1 + seconds_per_byte * (point["upload_bytes_max"] + point["delta_bytes"]) for point in curve])
+    transfers = np.array(
+        [1 + seconds_per_byte * (point["upload_bytes_max"] + point["download_bytes"]) for point in curve]
+    )
     round_seconds = np.maximum(20, transfers) if has_overlap else 20 + transfers
     assert report["modeled_seconds"] == pytest.approx(report["map_download_seconds"] + round_seconds.sum())
     assert report["modeled_seconds"] == pytest.approx(800, abs=round_seconds.max())

@@ -265,3 +265,29 @@ func TestTheFullSizeRunWarnsAndDeliversAVersionBeforeItsRise(t *testing.T) {
 	require.True(t, isDecided)
 	require.EqualValues(t, 13, result)
 }
+
+func TestPreviewsNominateTheBestVersionButOnlyVersionsDecideTheResult(t *testing.T) {
+	for _, test := range []struct {
+		bestLoss, lastLoss float64
+		expected           int
+	}{{2.2, 2.1, 9}, {2.2, 2.4, 5}, {2.6, 2.7, 0}} {
+		c := createComparison(0, repeatMember(3, losses{0: 2.5}))
+		for member := range uint32(3) {
+			c.addScore(member, 5, Score{Loss: 2.2, IsPreview: true})
+			c.addScore(member, 9, Score{Loss: 2.3, IsPreview: true})
+		}
+		c.BestVersion, _ = c.SelectBestVersion([]uint32{5, 9})
+		for _, version := range []uint32{5, 9} {
+			requireResult(t, -1, c)
+			require.True(t, c.HasPreviewScore(version))
+			for member := range uint32(3) {
+				require.False(t, c.HasVoted(member, 9))
+				missing, isMissing := c.FindMissingVersion(member, new(uint32(9)))
+				require.True(t, isMissing)
+				require.Equal(t, version, missing)
+				c.addScore(member, version, Score{Loss: losses{5: test.bestLoss, 9: test.lastLoss}[version]})
+			}
+		}
+		requireResult(t, test.expected, c)
+	}
+}

@@ -35,7 +35,7 @@ func TestExcerptsProveOnlyTheInclusionOfTheirMember(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, Summary{
 		Run: p.index.Run, Version: 3, Manifest: p.previous, Weights: p.manifests[3].Weights,
-		ScaledRoundCount: 2, SavedReceiptCount: 2, StaleReceiptCount: 1, UncoveredReceiptCount: 1,
+		PreviewCount: 3, ScaledRoundCount: 2, SavedReceiptCount: 2, StaleReceiptCount: 1, UncoveredReceiptCount: 1,
 	}, summary)
 
 	p.index.LastUnsummedRound = 2

@@ -26,6 +26,8 @@ type Summary struct {
 	IsForgeable bool   `json:"is_forgeable,omitzero"`
 	// BaseVersion is the checkpoint from which the weights of every later version were recomputed.
 	BaseVersion uint32 `json:"base_version"`
+	// PreviewCount is how many of those versions have a preview, which was recomputed too.
+	PreviewCount int `json:"preview_count"`
 	// SummedRoundCount is how many of the newest rounds had their delta recomputed from SummedUpdateCount updates.
 	SummedRoundCount  uint32 `json:"summed_round_count"`
 	SummedUpdateCount int    `json:"summed_update_count"`
@@ -93,7 +95,8 @@ func VerifyEvidence(ctx context.Context, directory string, index Index, keys pro
 	if summary.ScaledRoundCount, err = v.verifyScales(ctx); err != nil {
 		return Summary{}, err
 	}
-	return summary, v.verifyWeights(ctx)
+	summary.PreviewCount, err = v.verifyWeights(ctx)
+	return summary, err
 }
 
 // appendManifest verifies the manifest of version and its link to the previous one.
@@ -121,6 +124,8 @@ func (v *verifier) appendManifest(version uint32) error {
 		return fmt.Errorf("it names specification %s, but version 0 names %s", manifest.Specification, v.manifests[0].Specification)
 	case version > 0 && !manifest.HasDelta() && manifest.Weights != v.manifests[version-1].Weights:
 		return fmt.Errorf("it changes the weights to %s without any update", manifest.Weights)
+	case version == 0 && !manifest.Preview.IsZero():
+		return errors.New("it has a preview, but members start from version 0 itself")
 	case manifest.HasDelta() && (manifest.Scale <= 0 || manifest.Scale > 1):
 		return fmt.Errorf("its scale is %g, expected more than 0 and at most 1", manifest.Scale)
 	case manifest.HasDelta() && manifest.Plan.Step <= 0:

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -23,7 +24,7 @@ const testParameterCount = 5000
 var (
 	clusterKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
 	memberKey  = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{2}, ed25519.SeedSize))
-	testPlan   = recipe.Plan{Step: 0.01, NormBound: 1, EntryBound: 0.1, EntryLimit: 100, ByteLimit: 4096}
+	testPlan   = recipe.Plan{Step: 0.01, NormBound: 1, EntryBound: 0.1, EntryLimit: 100, ByteLimit: 4096, PreviewRatio: 1.5}
 )
 
 // publisher writes evidence as a cluster would. It holds the cluster key, so it can also sign a wrong history.
@@ -41,6 +42,8 @@ type publisher struct {
 type draft struct {
 	protocol.Manifest
 	sums []int32
+	// changePreview, if set, receives the correct preview.
+	changePreview func(*protocol.Preview)
 }
 
 func newPublisher(t *testing.T) *publisher {
@@ -104,6 +107,20 @@ func (p *publisher) publishRound(round *draft) {
 		_, err = weights.ApplyDelta(p.partitioning, p.values, p.values, bytes.NewReader(delta), round.GetFactor())
 		require.NoError(p.t, err)
 	}
+	if round.Version > 0 {
+		var squaredNorm float64
+		for _, sum := range round.sums {
+			squaredNorm += float64(sum * sum)
+		}
+		grids := p.manifests[len(p.manifests)-1].Preview.Grids
+		if round.HasDelta() {
+			grids = recipe.ChoosePreviewGrids(round.Plan, grids, float64(round.GetFactor())*math.Sqrt(squaredNorm), testParameterCount)
+		}
+		round.Preview = protocol.Preview{Grids: grids, Weights: weights.RoundVersion(p.partitioning, nil, p.values, grids)}
+	}
+	if round.changePreview != nil {
+		round.changePreview(&round.Preview)
+	}
 	if round.Weights.IsZero() {
 		round.Weights = weights.ComputeDigest(p.partitioning, p.values)
 	}
@@ -141,14 +158,22 @@ func TestCorrectHistoryVerifies(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, Summary{
 		Run: p.index.Run, Version: 3, Manifest: p.previous, Weights: p.manifests[3].Weights,
-		SummedRoundCount: 3, SummedUpdateCount: 4, ScaledRoundCount: 2, SavedReceiptCount: 2, StaleReceiptCount: 1, UncoveredReceiptCount: 1,
+		PreviewCount: 3, SummedRoundCount: 3, SummedUpdateCount: 4, ScaledRoundCount: 2, SavedReceiptCount: 2, StaleReceiptCount: 1, UncoveredReceiptCount: 1,
 	}, summary)
 }
 
 func TestDishonestClusterIsDetected(t *testing.T) {
 	for expected, tamper := range map[string]func(p *publisher, round *draft){
 		"is not the sum of the 2 saved updates": func(_ *publisher, round *draft) { round.sums[4999]++ },
-		"does not merge it":                     func(_ *publisher, round *draft) { round.Updates = round.Updates[1:] },
+		"but the rounding of the version has": func(_ *publisher, round *draft) {
+			round.changePreview = func(preview *protocol.Preview) { preview.Weights[0]++ }
+		},
+		"it has the grids [1]": func(p *publisher, round *draft) {
+			round.changePreview = func(preview *protocol.Preview) {
+				*preview = protocol.Preview{Grids: weights.Grids{1}, Weights: weights.RoundVersion(p.partitioning, nil, p.values, weights.Grids{1})}
+			}
+		},
+		"does not merge it": func(_ *publisher, round *draft) { round.Updates = round.Updates[1:] },
 		"stale receipt for round 3, but version 3 merges it": func(p *publisher, round *draft) {
 			p.addReceipt(3, round.Updates[1], protocol.OutcomeStale)
 		},

@@ -61,6 +61,7 @@ class Task:
     training_seconds: float
     local_steps: int
     learning_rate: float
+    preview_path: str = ""
     coordinate_map_path: str = ""
     rounds: int = 0
     overlap_seconds: float = 0
@@ -72,14 +73,16 @@ class Task:
     roster_count: int = 0
     privacy: dict[str, float] | None = None
     anneal: float = 1
+    is_preview: bool = False
 
 
 @dataclasses.dataclass(frozen=True)
 class Vector:
-    """The flat float32 values of a version or of its start point."""
+    """The flat float32 values of a version, its preview or its start point."""
 
     version: int
     values: numpy.ndarray
+    is_preview: bool = False
 
 
 Message = TypeVar("Message", Run, Task)
@@ -133,7 +136,7 @@ class AgentClient:
     def get_vector(
         self, name: str, run_id: str, minimum_version: int, is_needed: Callable[[int], bool]
     ) -> Vector | None:
-        """Returns the held "version" or its "start", or None after the long poll. It is empty unless `is_needed`."""
+        """Returns the held "preview" or its "start", or None after the long poll. It is empty unless `is_needed`."""
         return self._read_vector(f"/v1/{name}", is_needed, query={"run_id": run_id, "minimum_version": minimum_version})
 
     def get_candidate(self, run_id: str) -> Vector | None:
@@ -150,10 +153,11 @@ class AgentClient:
     def report_evaluation(
         self, task: Task, loss: float, base_loss: float, is_public: bool = False, damage: float = 0
     ) -> None:
-        """Reports the loss of `task.version` and of the base model, on held-out or on public text."""
+        """Reports the loss of `task.version`, or of its preview, and of the base model, on held-out or public text."""
         body = {"run_id": task.run_id, "version": task.version, "loss": loss, "base_loss": base_loss}
-        optional_fields = {name: value for name, value in {"is_public": is_public, "damage": damage}.items() if value}
-        self._send_request("POST", "/v1/evaluation", body=body | optional_fields)
+        optional_fields = {"is_public": is_public, "is_preview": task.is_preview, "damage": damage}
+        body |= {name: value for name, value in optional_fields.items() if value}
+        self._send_request("POST", "/v1/evaluation", body=body)
 
     def withdraw_from_run(self, run_id: str, reason: str) -> None:
         """Returns once the cluster has taken the member out of the roster of the run's later rounds."""
@@ -172,7 +176,7 @@ class AgentClient:
             content = numpy.empty(int(response.headers["Content-Length"]), numpy.uint8)
             if response.readinto(content.data) < content.size:
                 raise HTTPException("the response is truncated")
-        return Vector(version, content.view(numpy.float32))
+        return Vector(version, content.view(numpy.float32), "Sparsemerge-Preview" in response.headers)
 
     def _poll_message(
         self, message_type: type[Message], path: str, previous_id: str, *modes: str, **options: Any

@@ -40,7 +40,8 @@ class SimulatedAgent:
                 if (status := self.client.get_status())["member_state"] == "suspended" and status["round"] > version:
                     self.task = None
                     return
-                self.task = self.client.get_task(self.task, "lockstep", timeout=TASK_TIMEOUT_SECONDS) or self.task
+                task = self.client.get_task(self.task, "lockstep", "previews", timeout=TASK_TIMEOUT_SECONDS)
+                self.task = task or self.task
             except AgentUnavailableError:
                 time.sleep(POLL_INTERVAL_SECONDS)
 

@@ -89,7 +89,7 @@ class CanaryAudit:
         direction = np.zeros(len(self._experiment.initial_values), np.float32)
         direction[update["indices"]] = update["values"]
         parts = [self._canaries.examples.select_rows(rows), self._canaries.controls.select_evenly(REFERENCE_COUNT)]
-        alignments = self._compute_alignments(Path(task.version_path), direction, parts)
+        alignments = self._compute_alignments(Path(task.preview_path or task.version_path), direction, parts)
         self._update_scores[rows] += alignments[: len(rows)] - np.median(alignments)
 
     def create_report(self, initial_path: Path, delta: float) -> dict[str, Any]:

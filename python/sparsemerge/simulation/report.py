@@ -106,7 +106,7 @@ def _summarize_cluster(experiment: Experiment, sparse: dict[str, Any]) -> dict[s
     suspended = [member for member in members if member["state"] == "suspended"]
     limited = [member for member in members if member["name"] in sparse["weight_limited_members"]]
     upload_bytes = max(point["upload_bytes_max"] for point in sparse["curve"])
-    download_bytes = statistics.median(point["delta_bytes"] for point in sparse["curve"])
+    download_bytes = statistics.median(point["download_bytes"] for point in sparse["curve"])
     worker_count = experiment.workers.worker_count * options.machine_count
     return {
         "upload_bytes_max": upload_bytes,

@@ -105,7 +105,8 @@ class _SparseRun:
             previous_divergence, divergence = divergence, self._load_version(status)
             limited_names |= {member["name"] for member in status["members"] if member.get("weight_limited")}
             publication = status["runs"][-1]["last_publication"]
-            self.clock.finish_round(publication["upload_bytes_max"], publication["delta_bytes"])
+            download_byte_count = publication.get("preview_bytes", publication["delta_bytes"])
+            self.clock.finish_round(publication["upload_bytes_max"], download_byte_count)
             losses = curve.record_round(
                 experiment.final_path,
                 status["runs"][-1]["state"] == "finished",
@@ -113,6 +114,7 @@ class _SparseRun:
                 **fields,
                 version_divergence=previous_divergence,
                 **{key: publication[key] for key in ("saved_count", "scale", "upload_bytes_max", "delta_bytes")},
+                download_bytes=download_byte_count,
                 pause_count=status["pause_count"],
                 suspended_count=sum(member["state"] == "suspended" for member in status["members"]),
                 weight_limited_count=sum(member.get("weight_limited", False) for member in status["members"]),
@@ -191,7 +193,7 @@ class _SparseRun:
     def _load_version(self, status: dict[str, Any]) -> float:
         """Waits until every local agent that is not suspended holds the status's version, and copies it to final_path.
 
-        Returns its divergence from the previous version.
+        Before the last version, that is its preview. Returns its divergence from the previous one.
         """
         suspended_names = {member["name"] for member in status["members"] if member["state"] == "suspended"}
 
@@ -205,7 +207,7 @@ class _SparseRun:
         tasks = filter(None, self.threads.map(update_task, self.agents))
         if (task := next(tasks, None)) is None:
             raise SparsemergeError(f"all members on {os.uname().nodename} are suspended; use fewer machines")
-        path, final_path = Path(task.version_path), self.experiment.final_path
+        path, final_path = Path(task.preview_path or task.version_path), self.experiment.final_path
         divergence = self.experiment.workers.measure_divergence(final_path, path) if task.version else 0.0
         shutil.copyfile(path, final_path)
         list(tasks)

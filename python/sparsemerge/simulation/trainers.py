@@ -51,7 +51,7 @@ class SimulatedTrainer:
 
         attack = options.attack if member.is_hostile and task.round >= options.attack_start_round else None
         # An attacker's residual is amplified, so the start point that its agent derives from it is useless.
-        start_path = Path(task.version_path if attack else task.start_path)
+        start_path = Path((task.preview_path or task.version_path) if attack else task.start_path)
         return TrainingJob(
             member,
             task.round,

@@ -1,0 +1,70 @@
+package round
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+)
+
+// createPreviewedRun has the sizes of the reference consortium, in megabytes.
+func createPreviewedRun(t *testing.T, versionCount int) *Run {
+	run := &Run{Manifests: make([]digest.Digest, 1), Round: new(Round)}
+	state := &State{Runs: []*Run{run}}
+	for range versionCount {
+		run.Manifests = append(run.Manifests, digest.Digest{})
+		if run.addPreview(&protocol.BlobReference{Size: 2}); !run.IsKeyframeDue() {
+			continue
+		}
+		command := &AddKeyframe{Steps: []protocol.PreviewStep{{IsKeyframe: true, Version: run.GetVersion(), Blob: protocol.BlobReference{Size: 29}}}}
+		for index, keyframe := range run.ListKeyframes() {
+			if index >= 1 && index < 4 {
+				command.Steps = append(command.Steps, protocol.PreviewStep{From: keyframe.Version, Version: run.GetVersion(), Blob: protocol.BlobReference{Size: int64(9 + index)}})
+			}
+		}
+		decided, err := command.computeDecision(state, nil)
+		require.NoError(t, err)
+		decided.effect(nil)
+		decided, _ = command.computeDecision(state, nil)
+		require.Nil(t, decided.effect, "a repeated command")
+	}
+	return run
+}
+
+func TestPreviewPlanTakesTheFewestBytes(t *testing.T) {
+	run := createPreviewedRun(t, 103) // The keyframes are those of versions 85 to 101.
+	for _, test := range []struct {
+		from     *uint32
+		expected []uint32
+		bytes    int64
+	}{
+		{nil, []uint32{101, 102, 103}, 33},
+		{new(uint32(100)), []uint32{101, 102, 103}, 6},
+		{new(uint32(97)), []uint32{98, 99, 100, 101, 102, 103}, 12},
+		{new(uint32(88)), []uint32{89, 101, 102, 103}, 17},
+		{new(uint32(69)), []uint32{85, 101, 102, 103}, 28},
+		{new(uint32(70)), []uint32{101, 102, 103}, 33},
+	} {
+		var versions []uint32
+		var bytes int64
+		for from := test.from; from == nil || *from < run.GetVersion(); from = &versions[len(versions)-1] {
+			step, err := run.PlanPreviewStep(from)
+			require.NoError(t, err)
+			versions, bytes = append(versions, step.Version), bytes+step.Blob.Size
+		}
+		require.Equal(t, test.expected, versions)
+		require.Equal(t, test.bytes, bytes)
+	}
+}
+
+func TestRetainedPreviewsPlateauAndEndWithTheSetting(t *testing.T) {
+	run := createPreviewedRun(t, 1001)
+	require.Len(t, run.ListDownloads(), len(createPreviewedRun(t, 101).ListDownloads()))
+	run.Manifests = append(run.Manifests, digest.Digest{})
+	run.addPreview(nil)
+	require.Empty(t, run.ListDownloads())
+	_, err := run.PlanPreviewStep(nil)
+	require.Equal(t, protocol.CodeGone, protocol.GetCode(err))
+}
