@@ -123,7 +123,7 @@ def install_attack(attack: str) -> None:
 
     def get_version(client: AgentClient, name: str, *arguments: Any) -> Any:
         # The start point includes the amplified residual, and training from it would give no direction to invert.
-        return get_vector(client, "version", *arguments)
+        return get_vector(client, "preview", *arguments)
 
     def submit_hostile_delta(client: AgentClient, task: Task, scale: float, **fields: Any) -> None:
         if task.id not in replaced_ids:  # The request is repeated after a failure.

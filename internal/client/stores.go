@@ -67,7 +67,7 @@ func (c *Client) selectStores(ctx context.Context, addresses []string) {
 func (c *Client) probeStore(ctx context.Context, store *uploadStore) {
 	probe := newRequest(protocol.RouteProbeStore)
 	probe.isForCache = true
-	err := c.callReplica(ctx, store.address, streamStallTimeout, probe, func([]byte) error { return nil })
+	err := c.callReplica(ctx, store.address, probeStallTimeout, probe, func([]byte) error { return nil })
 	if err != nil {
 		slog.Debug("the store is not usable", "address", store.address, "error", err)
 	}

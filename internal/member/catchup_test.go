@@ -83,19 +83,19 @@ func TestNewAndReturningMembersFetchNeitherFloat32NorEachRound(t *testing.T) {
 }
 
 // Each round ends once the link has carried its bytes, so the speed of the machine does not matter. By each round's
-// difference, the member would be 16 versions behind at version 33, and further with each later one.
-func TestMemberWhoseLinkCarriesHalfOfEachDifferenceKeepsArriving(t *testing.T) {
+// difference, the member would be 16 versions behind at version 49, and further with each later one.
+func TestMemberWhoseLinkCarriesTwoThirdsOfEachDifferenceKeepsArriving(t *testing.T) {
 	t.Parallel()
 	f := startCatchUp(t, 0.1)
 	version, _ := f.advanceRun(1)
 	f.returning.startAgent()
 	status := f.returning.waitForStatus("the member has joined", func(status member.Status) bool { return status.Version == version })
 	f.proxy.downloadAllowance.Store(0)
-	for version < 33 || version >= status.Version+16 {
+	for version < 49 || version >= status.Version+16 {
 		var differenceBytes int64
 		version, differenceBytes = f.advanceRun(1)
-		require.Less(t, version, uint32(64))
-		f.proxy.downloadAllowance.Add(differenceBytes / 2)
+		require.Less(t, version, uint32(80))
+		f.proxy.downloadAllowance.Add(2 * differenceBytes / 3)
 		status = f.returning.waitForStatus("the allowance is used", func(status member.Status) bool {
 			return f.proxy.downloadAllowance.Load() <= 0 || status.Version == version
 		})

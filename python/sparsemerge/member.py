@@ -54,7 +54,7 @@ class Member:
         member_directory: The directory that `sparsemerge member join` created.
 
     Attributes:
-        losses: The held-out loss of each version that the last iterate_rounds has evaluated.
+        losses: The held-out loss of each version, or of its preview, that the last iterate_rounds has evaluated.
         coordinate_map: The map of that run, if it has one.
         final_task: The agent's description of the last version, once iterate_rounds has finished.
         result_version: The version that the members have selected, or None if the result is undecided.

@@ -58,7 +58,7 @@ class AgentConnection:
     def __init__(self, member_directory: Path) -> None:
         run_preflight(member_directory)
         self.client = AgentClient(member_directory)
-        self.task_flags = ["pipelined"]
+        self.task_flags = ["pipelined", "previews"]
         self._process: subprocess.Popen[bytes] | None = None
         self._process_lock, self._is_closed = threading.Lock(), False
         self._socket_timeout_seconds = MISSING_SOCKET_SECONDS

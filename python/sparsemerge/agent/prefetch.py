@@ -11,7 +11,7 @@ from sparsemerge.errors import RunReplacedError
 
 Result = TypeVar("Result")
 
-START, VERSION = "start", "version"
+START, PREVIEW, VERSION = "start", "preview", "version"
 
 
 def run_in_background(function: Callable[[], Result]) -> Future[Result]:
@@ -29,7 +29,7 @@ def run_in_background(function: Callable[[], Result]) -> Future[Result]:
 
 
 class Prefetcher:
-    """Keeps the newest start point, and the newest version whose number `needs_version` accepts.
+    """Keeps the newest start point, and the newest preview or version whose number `needs_version` accepts.
 
     A start point contains only the deltas that the agent had accepted, so each submission needs a new Prefetcher.
     """
@@ -48,7 +48,8 @@ class Prefetcher:
         start = self._fetch_vector(START, minimum_version, lambda _: True)
         vectors = {START: start}
         if self._needs_version(start.version):  # The agent may hold a newer version by now, which may not be needed.
-            vectors[VERSION] = self._fetch_vector(VERSION, start.version, self._needs_version)
+            held = self._fetch_vector(PREVIEW, start.version, self._needs_version)
+            vectors[PREVIEW if held.is_preview else VERSION] = held
         with self._lock:
             self._vectors |= {name: vector for name, vector in vectors.items() if vector.values.size}
         return start.version + 1

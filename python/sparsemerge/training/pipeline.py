@@ -156,7 +156,7 @@ class Pipeline:
         run_on_main(fetch_vectors)
 
     def take_vectors(self) -> dict[str, tuple[int, torch.Tensor]]:
-        """Returns the version and the values of each new vector, under prefetch.START or prefetch.VERSION."""
+        """Returns the version and the values of each new vector, under prefetch.START, PREVIEW or VERSION."""
         if self._is_closed:
             raise SparsemergeError("the iterator of iterate_rounds is closed; train each round inside its for loop")
         vectors = {}

@@ -16,7 +16,7 @@ from tqdm import tqdm
 
 from sparsemerge.agent.client import Task
 from sparsemerge.agent.evaluation_announcement import announce_evaluation
-from sparsemerge.agent.prefetch import START, VERSION
+from sparsemerge.agent.prefetch import PREVIEW, START, VERSION
 from sparsemerge.agent.tensor_files import write_tensors
 from sparsemerge.errors import RunReplacedError, SparsemergeError
 from sparsemerge.training.candidates import CandidateFetcher
@@ -155,7 +155,11 @@ class RoundLoop:
             bar.n = self.task.version
             bar.set_postfix_str("")
             self._pipeline.wait_for_vectors(self.task.version)
-            version, values = self._pipeline.take_vectors()[VERSION]
+            vectors = self._pipeline.take_vectors()
+        if VERSION not in vectors:  # The run has been extended, and the agent holds a later preview.
+            return
+        version, values = vectors.pop(VERSION)
+        vectors.clear()
         self._layout.load_values(values)
         self._agent.announce_preparation()  # The cluster then waits for these reports before it gives up on the result.
         with self._announce_evaluation():
@@ -261,10 +265,10 @@ class RoundLoop:
             "step_seconds": 0 if self._privacy else current_round.training_seconds / max(1, step_count),
         }
         self._pipeline.submit_delta(fields, self._newest_version + 1 if is_pipelined else None)
-        if VERSION in self._versions:  # After the submission, this cannot delay the upload.
+        for name in sorted(self._versions):  # After the submission, this cannot delay the upload.
             if candidate := self._candidates.poll_candidate():
                 self._evaluate_version(*candidate)
-            self._evaluate_version(*self._versions.pop(VERSION))
+            self._evaluate_version(*self._versions.pop(name), is_preview=name == PREVIEW)
         if not is_pipelined:
             self._pipeline.receive_task()
 
@@ -306,9 +310,11 @@ class RoundLoop:
             raise SparsemergeError(message)
         logger.warning("%s", message)
 
-    def _evaluate_version(self, version: int, values: torch.Tensor, is_final: bool = False) -> None:
+    def _evaluate_version(
+        self, version: int, values: torch.Tensor, is_final: bool = False, is_preview: bool = False
+    ) -> None:
         with self._change.use_values(values), self._announce_evaluation():
-            self._evaluator.evaluate_version(version, is_final)
+            self._evaluator.evaluate_version(version, is_final, is_preview)
 
     def _announce_evaluation(self) -> contextlib.AbstractContextManager[None]:
         return contextlib.nullcontext() if get_rank() else announce_evaluation(self._agent.get_connection().client)

@@ -35,7 +35,7 @@ class VersionEvaluator:
     """Evaluates the versions of the run of `first_task`. A private member reports only losses on `public_tokens`.
 
     Attributes:
-        losses: The held-out loss of each version that was evaluated.
+        losses: The held-out loss of each version that was evaluated, or of its preview.
         has_sample: Whether there is held-out or public text to evaluate.
     """
 
@@ -68,8 +68,8 @@ class VersionEvaluator:
         stride = choose_stride(version, self._evaluation_seconds, round_seconds)
         return self.has_sample and version % stride == 0
 
-    def evaluate_version(self, version: int, is_final: bool = False) -> None:
-        """Evaluates `version`, which the model holds. Only the reports of a finished run, `is_final`, are awaited."""
+    def evaluate_version(self, version: int, is_final: bool = False, is_preview: bool = False) -> None:
+        """Evaluates `version` or its preview, which the model holds. Only reports with `is_final` are awaited."""
         if self._base_losses is None:
             with disable_adapter(self._model):
                 self._base_losses = self._compute_losses()
@@ -81,11 +81,12 @@ class VersionEvaluator:
             logger.warning("version %d has damaged the model's answers: %.2f, expected at most 1", version, damage)
         if self._evaluate:
             self.losses[version] = held_out[0]
-            logger.info("version %d: held-out loss %.4f (base model: %.4f)", version, *held_out)
+            prefix = "preview of " if is_preview else ""
+            logger.info("%sversion %d: held-out loss %.4f (base model: %.4f)", prefix, version, *held_out)
         loss, base_loss = public if self._is_private else held_out
         if math.isfinite(base_loss):
             loss, damage = (min(MAXIMUM_LOSS, item) if math.isfinite(item) else MAXIMUM_LOSS for item in (loss, damage))
-            task = dataclasses.replace(self._first_task, version=version)
+            task = dataclasses.replace(self._first_task, version=version, is_preview=is_preview)
             # The cluster knows that every loss of a private run is of public text.
             self._agent.send_losses(task, loss, base_loss, is_final, self._is_private and not task.privacy, damage)
 
