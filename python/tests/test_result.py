@@ -34,7 +34,7 @@ def test_member_and_export_get_the_best_version(consortium, base_directory, incr
     optimizer = torch.optim.SGD([parameter for parameter in model.parameters() if parameter.requires_grad], 0.05)
 
     def evaluate():
-        is_last_version = 2 in member.losses
+        is_last_version = 2 in member.losses and 3 not in member.losses
         return compute_loss(model) + (increase if is_last_version else 0)
 
     with sparsemerge.Member(member_directory) as member:
