@@ -18,7 +18,7 @@ type roundRange struct{ first, last uint32 }
 func (c *Checker) RecordAuditRecord(record protocol.AuditRecord) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if record.Run != c.config.Run {
+	if record.Run != c.config.Run && record.Event != protocol.EventMemberChanged { // That names no run.
 		return
 	}
 	// The roster of the round after the last publication was formed either before or after the record.
