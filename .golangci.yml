@@ -90,6 +90,16 @@ linters:
             - sparsemerge/internal/platform
           deny:
             - pkg: sparsemerge/internal
+        merging:
+          list-mode: lax
+          files: ["**/internal/merging/**", "!$test"]
+          allow:
+            - sparsemerge/internal/client
+            - sparsemerge/internal/format
+            - sparsemerge/internal/learning
+            - sparsemerge/internal/platform
+          deny:
+            - pkg: sparsemerge/internal
         aggregator:
           list-mode: lax
           files: ["**/internal/aggregator/**", "!$test"]
@@ -97,6 +107,7 @@ linters:
             - sparsemerge/internal/aggregator
             - sparsemerge/internal/client
             - sparsemerge/internal/format
+            - sparsemerge/internal/merging
             - sparsemerge/internal/platform
             - sparsemerge/internal/store
           deny:
@@ -110,6 +121,7 @@ linters:
             - sparsemerge/internal/client
             - sparsemerge/internal/format
             - sparsemerge/internal/learning
+            - sparsemerge/internal/merging
             - sparsemerge/internal/platform
             - sparsemerge/internal/replica
             - sparsemerge/internal/store

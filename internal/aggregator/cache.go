@@ -23,9 +23,6 @@ const (
 	grantedBlobCount = 64
 	// memberRequestLimit bounds the concurrent requests of one member key.
 	memberRequestLimit = 4
-	// A transfer must end within baseTransferTimeout plus its size at minimumBytesPerSecond.
-	baseTransferTimeout   = time.Minute
-	minimumBytesPerSecond = 16 << 10
 )
 
 // downloadCache serves members the blobs that they could download from a coordinator.
@@ -129,9 +126,6 @@ func (c *downloadCache) serveMember(writer http.ResponseWriter, request *http.Re
 	}
 	index, err := c.getGrant(request.Context(), grant)
 	if err != nil {
-		return err
-	}
-	if err := http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(baseTransferTimeout + time.Duration(index.Size/minimumBytesPerSecond)*time.Second)); err != nil {
 		return err
 	}
 	if grant.Blob.IsZero() {

@@ -110,13 +110,9 @@ func (n *testNetwork) downloadBlob(server *Server, offset int) *httptest.Respons
 	request.SetPathValue("digest", n.index.Digest.String())
 	request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	request.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{PublicKey: ed25519.PublicKey("member")}}}
-	handleRefusals(server.cache.serveMember).ServeHTTP(deadlineRecorder{recorder}, request)
+	handleRefusals(server.cache.serveMember).ServeHTTP(recorder, request)
 	return recorder
 }
-
-type deadlineRecorder struct{ *httptest.ResponseRecorder }
-
-func (deadlineRecorder) SetWriteDeadline(time.Time) error { return nil }
 
 // fillCaches returns the time in which servers fetch the blob, and checks their content.
 func (n *testNetwork) fillCaches(t *testing.T, servers []*Server) time.Duration {

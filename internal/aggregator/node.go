@@ -1,9 +1,10 @@
-// Package aggregator is the merge service: it sums the ranges of partitions that the leader sends to it, and caches
+// Package aggregator is the merge service: it sums the partitions that the leader assigns to it, and caches
 // downloads for members. An aggregator whose certificate names a replica is also one of its stores.
 package aggregator
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/merging"
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/httpserver"
@@ -29,13 +31,14 @@ const leasePollInterval = 10 * time.Millisecond
 
 // RunService serves one aggregator until ctx ends.
 func RunService(ctx context.Context, node config.Node, credentials *identity.Credentials, logger *slog.Logger) error {
-	newClient := func(role identity.Role) *http.Client {
-		return credentials.EnforceRevocations(client.NewHTTPClient(credentials.GetClientTLSForRole(role), client.TransportOptions{Proxy: node.Proxy}))
+	newClient := func(config *tls.Config) *http.Client {
+		return credentials.EnforceRevocations(client.NewHTTPClient(config, client.TransportOptions{Proxy: node.Proxy}))
 	}
-	server := NewServer(ServerConfig{
-		Address: node.Address, Coordinators: node.ListCoordinators(), Logger: logger,
-		Client: newClient(identity.RoleCoordinator), PeerClient: newClient(identity.RoleAggregator), LinkMbit: node.LinkMbit,
-	})
+	settings := ServerConfig{
+		Name: credentials.Name, Address: node.Address, Coordinators: node.ListCoordinators(), LinkMbit: node.LinkMbit, Logger: logger,
+		Client: newClient(credentials.GetClientTLSForRole(identity.RoleCoordinator)), PeerClient: newClient(credentials.GetClientTLS()),
+		HasLease: func() bool { return credentials.CountConfirmations() > len(node.Coordinators)/2 },
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	var payloads *store.Store
 	if credentials.GetReplica() != 0 {
@@ -47,12 +50,13 @@ func RunService(ctx context.Context, node config.Node, credentials *identity.Cre
 			return err
 		}
 		defer lock.Close()
-		peers := credentials.EnforceRevocations(client.NewHTTPClient(credentials.GetClientTLS(), client.TransportOptions{Proxy: node.Proxy}))
-		if payloads, err = store.OpenStore(store.Config{DataDirectory: node.DataDirectory, Credentials: credentials, Client: peers, Logger: logger}); err != nil {
+		if payloads, err = store.OpenStore(store.Config{DataDirectory: node.DataDirectory, Credentials: credentials, Client: settings.PeerClient, Logger: logger}); err != nil {
 			return err
 		}
 		group.Go(func() error { payloads.RunTasks(ctx); return nil })
+		settings.OpenPayload = payloads.OpenPayload
 	}
+	server := NewServer(settings)
 	group.Go(func() error { return server.RunHeartbeats(ctx) })
 	group.Go(func() error {
 		return httpserver.ServeNode(ctx, node.Listen, credentials, newHandler(credentials, server, payloads), logger)
@@ -76,7 +80,8 @@ func newHandler(credentials *identity.Credentials, server *Server, payloads *sto
 		Namespace: monitoring.Namespace, Name: "merge_request_duration_seconds", Help: "Duration of the coordinators' merge requests, by HTTP status.",
 	}, []string{"code"})
 	mux := http.NewServeMux()
-	hasLease := func() bool { return credentials.CountConfirmations() > len(server.config.Coordinators)/2 }
+	hasLease := server.config.HasLease
+	mux.Handle(string(merging.RouteSlice), requireLease(hasLease, restrict(http.HandlerFunc(server.worker.ServeSlice), identity.RoleCoordinator, identity.RoleAggregator)))
 	mux.Handle("/", requireLease(hasLease, restrict(promhttp.InstrumentHandlerDuration(durations, server.NewHandler()), identity.RoleCoordinator)))
 
 	sizes := prometheus.NewSummaryVec(prometheus.SummaryOpts{
@@ -108,6 +113,7 @@ func requireLease(hasLease func() bool, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		for start := time.Now(); !hasLease(); time.Sleep(leasePollInterval) {
 			if time.Since(start) >= 2*shard.HeartbeatInterval {
+				writer.Header().Set("Connection", "close") // Otherwise the server first reads the body, which a session does not end.
 				http.Error(writer, fmt.Sprintf("no majority of the coordinators has answered this aggregator in the last %s", identity.LeaseDuration), http.StatusServiceUnavailable)
 				return
 			}

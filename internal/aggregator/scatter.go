@@ -42,17 +42,7 @@ func newScatter(config ServerConfig, coordinators *coordinatorSet) *scatter {
 }
 
 func requestChunk(ctx context.Context, httpClient *http.Client, address string, id shard.ChunkID) ([]byte, error) {
-	response, err := client.SendServerRequest(ctx, httpClient, http.MethodGet, address, shard.RouteChunk.FormatPath(id.Blob, id.Index), nil)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.ContentLength < 0 || response.ContentLength > shard.ChunkSize {
-		return nil, fmt.Errorf("a chunk has Content-Length %d, expected 0 to %d", response.ContentLength, shard.ChunkSize)
-	}
-	content := make([]byte, response.ContentLength)
-	_, err = io.ReadFull(response.Body, content)
-	return content, err
+	return client.ReadFromServer(ctx, httpClient, http.MethodGet, address, shard.RouteChunk.FormatPath(id.Blob, id.Index), nil, shard.ChunkSize)
 }
 
 // readOwnedChunk returns a chunk as a coordinator has sent it.

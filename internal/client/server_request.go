@@ -30,6 +30,21 @@ func SendServerRequest(ctx context.Context, client *http.Client, method, address
 	return nil, fmt.Errorf("%s replied with status %d: %.200q", address, response.StatusCode, message)
 }
 
+// ReadFromServer is SendServerRequest for a response that must declare at most maximumSize bytes.
+func ReadFromServer(ctx context.Context, client *http.Client, method, address, target string, body io.Reader, maximumSize int) ([]byte, error) {
+	response, err := SendServerRequest(ctx, client, method, address, target, body)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.ContentLength < 0 || response.ContentLength > int64(maximumSize) {
+		return nil, fmt.Errorf("the response has Content-Length %d, expected 0 to %d", response.ContentLength, maximumSize)
+	}
+	content := make([]byte, response.ContentLength)
+	_, err = io.ReadFull(response.Body, content)
+	return content, err
+}
+
 // CallServer is SendServerRequest for a route whose request and response are JSON.
 func CallServer[Output any](ctx context.Context, client *http.Client, address string, route protocol.Route, input any) (output Output, err error) {
 	content, err := json.Marshal(input)

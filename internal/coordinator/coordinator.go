@@ -21,6 +21,8 @@ import (
 	"sparsemerge/internal/coordinator/mergepool"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/merging"
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/httpserver"
 	"sparsemerge/internal/platform/identity"
@@ -46,6 +48,7 @@ type coordinator struct {
 	machine    *machine
 	node       *replica.Node
 	pool       *mergepool.Pool
+	worker     *merging.Worker
 	caches     *cacheOrigin
 	store      *store.Store
 	intake     *store.Intake
@@ -67,8 +70,7 @@ type coordinator struct {
 	stagedPins   stagedPins
 	manifests    *manifests.Store
 	// signingKeys holds the private keys in signingKeyDirectory, by public key.
-	signingKeys  sync.Map
-	partitioning atomic.Pointer[codec.Partitioning]
+	signingKeys sync.Map
 }
 
 // RunService serves one replica until ctx ends or the replica fails.
@@ -131,7 +133,7 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 	c.loadSigningKeys()
 	c.pool = mergepool.NewPool(mergepool.PoolConfig{
 		Client: c.newHTTPClient(identity.RoleAggregator), SelfAddress: c.Node.Address, Logger: c.Logger,
-		ReadPayload: c.payloads.readPayload, ProbeAggregator: c.probeAggregator,
+		ReadPayload: c.payloads.readPayload, ProbeAggregator: c.probeAggregator, Worker: c.worker, IsLeader: c.node.IsLeader,
 	})
 	c.caches, err = newCacheOrigin(c.machine, c.node, c.pool)
 	return c, err
@@ -145,10 +147,12 @@ func (c Config) newHTTPClient(role identity.Role) *http.Client {
 // openStore opens the coordinator's own store.
 func (c *coordinator) openStore() (err error) {
 	c.payloads = &payloadReader{machine: c.machine, node: c.node, leases: map[*payloadLease]bool{}}
+	peers := c.Credentials.EnforceRevocations(client.NewHTTPClient(c.Credentials.GetClientTLS(), client.TransportOptions{Proxy: c.Node.Proxy}))
 	c.store, err = store.OpenStore(store.Config{
 		DataDirectory: c.Node.DataDirectory, Credentials: c.Credentials, Logger: c.Logger, OpenBlob: c.node.GetStore().OpenFile, ListLeases: c.payloads.listLeases,
-		Client: c.Credentials.EnforceRevocations(client.NewHTTPClient(c.Credentials.GetClientTLS(), client.TransportOptions{Proxy: c.Node.Proxy})),
+		Client: peers,
 	})
+	c.worker = &merging.Worker{Name: c.Credentials.Name, Client: peers, OpenPayload: c.store.OpenPayload}
 	c.payloads.local, c.intake = c.store, store.NewIntake(c.store)
 	c.stores = &storeSupervisor{
 		settings: c.Config, machine: c.machine, node: c.node, local: c.store, executeCommand: c.executeCommand,
@@ -157,14 +161,7 @@ func (c *coordinator) openStore() (err error) {
 	return err
 }
 
-// getPartitioning returns the partitioning for parameterCount, which changes only between runs.
+// getPartitioning returns the partitioning for parameterCount.
 func (c *coordinator) getPartitioning(parameterCount int) (*codec.Partitioning, error) {
-	if cached := c.partitioning.Load(); cached != nil && cached.GetParameterCount() == parameterCount {
-		return cached, nil
-	}
-	partitioning, err := codec.NewPartitioning(parameterCount)
-	if err == nil {
-		c.partitioning.Store(partitioning)
-	}
-	return partitioning, err
+	return c.worker.GetPartitioning(shard.Assignment{ParameterCount: parameterCount})
 }

@@ -67,7 +67,7 @@ func readUnpublishedRound(run *round.Run) *unpublishedRound {
 	}
 	for _, update := range current.manifest.Updates {
 		saved := run.Round.Saved[update.Member]
-		current.job.Updates = append(current.job.Updates, saved.Digest)
+		current.job.Payloads = append(current.job.Payloads, saved.GetPayload(descriptor.Round, update.Member))
 		current.job.Checksum += saved.Checksum
 		current.uploadBytes = max(current.uploadBytes, saved.Size)
 	}
@@ -80,7 +80,7 @@ func (p *publisher) advanceRound(ctx context.Context) error {
 	p.machine.readState(func(state *round.State) {
 		if run := state.GetLastRun(); run != nil && run.Round != nil {
 			current = readUnpublishedRound(run)
-			current.job.ChecksumKey = p.getChecksumKey(run.Round)
+			current.job.ChecksumKey, current.job.Directory = p.getChecksumKey(run.Round), state.Stores
 			if outcome := current.outcome; outcome.SavedCount > 0 {
 				current.manifest.Quorum = protocol.Quorum{RosterCount: outcome.RosterCount, QuorumCount: outcome.QuorumCount, RosterWeight: outcome.RosterWeight}
 			}
@@ -92,7 +92,7 @@ func (p *publisher) advanceRound(ctx context.Context) error {
 	if current.isClosed {
 		return p.publishRound(ctx, current)
 	}
-	if current.job.ID != p.prefetched.ID || len(current.job.Updates) != len(p.prefetched.Updates) {
+	if current.job.ID != p.prefetched.ID || len(current.job.Payloads) != len(p.prefetched.Payloads) {
 		p.prefetched = current.job
 		p.pool.PrefetchJob(ctx, current.job)
 	}

@@ -10,6 +10,7 @@ import (
 	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/merging"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/monitoring"
 	"sparsemerge/internal/store"
@@ -75,7 +76,9 @@ func (c *coordinator) newHandler() http.Handler {
 
 	handle(shard.RouteHeartbeat, access{roles: cache.roles, skipsBarrier: true}, c.handleHeartbeat)
 	handle(placement.RouteAdmitUpload, access{roles: cache.roles, skipsBarrier: true}, c.handleAdmission)
-	handle(store.PathPrefix, access{roles: slices.Concat(cache.roles, peer.roles), skipsBarrier: true}, c.requireLease(serveHandler(c.store.NewHandler())))
+	server := access{roles: slices.Concat(cache.roles, peer.roles), skipsBarrier: true}
+	handle(store.PathPrefix, server, c.requireLease(serveHandler(c.store.NewHandler())))
+	handle(merging.RouteSlice, server, c.requireLease(serveHandler(http.HandlerFunc(c.worker.ServeSlice))))
 	handle(shard.RouteGrant, cache, c.handleGrant)
 	handle(shard.RouteChunk, access{roles: cache.roles, skipsBarrier: true}, c.handleChunk)
 

@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/screening"
+	"sparsemerge/internal/merging"
 )
 
 // screener is the leader's task that screens published rounds.
@@ -22,8 +25,9 @@ type screener struct {
 // screenMembers screens the oldest published round that is not yet screened and whose updates are retained.
 func (s *screener) screenMembers(ctx context.Context) error {
 	var command *round.Screen
-	var parameterCount, memberCount int
+	var memberCount int
 	var updates []screening.Update
+	var request merging.MeasureRequest
 	s.machine.readState(func(state *round.State) {
 		run := state.GetLastRun()
 		if run == nil || !run.Settings.Screening || run.Ending != "" || run.Screening.Version == run.GetVersion() {
@@ -31,17 +35,15 @@ func (s *screener) screenMembers(ctx context.Context) error {
 		}
 		oldest := run.GetVersion() - uint32(len(run.Retained.Payloads)) + 1
 		command = &round.Screen{Run: run.ID, Version: max(run.Screening.Version+1, oldest), Revision: run.Screening.Revision, State: run.Screening.State}
-		parameterCount = run.ParameterCount
 		for _, member := range state.Members {
 			if run.AdmitsMember(member) && !command.State.IsWeightLimited(member.ID) {
 				memberCount++
 			}
 		}
-		for _, saved := range run.Retained.Payloads[command.Version] {
-			updates = append(updates, screening.Update{
-				Member: saved.Member, SavedCount: run.Participants[saved.Member].SavedCount,
-				ReadPayload: func() ([]byte, error) { return s.payloads.readPayload(ctx, saved.Update) },
-			})
+		request.ParameterCount, request.Directory = run.ParameterCount, state.Stores
+		request.Updates = slices.DeleteFunc(run.ListPayloads(command.Version), func(payload placement.Payload) bool { return payload.Round != command.Version })
+		for _, payload := range request.Updates {
+			updates = append(updates, screening.Update{Member: payload.Member, SavedCount: run.Participants[payload.Member].SavedCount})
 		}
 	})
 	if command == nil {
@@ -49,17 +51,23 @@ func (s *screener) screenMembers(ctx context.Context) error {
 	}
 	// A round whose result was not committed is scored again, and its updates must not be compared with themselves.
 	if s.scorer == nil || s.scoredRun != command.Run || s.scoredVersion >= command.Version {
-		partitioning, err := s.getPartitioning(parameterCount)
+		partitioning, err := s.getPartitioning(request.ParameterCount)
 		if err != nil {
 			return err
 		}
 		s.scorer = screening.NewScorer(partitioning, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	}
-	s.scoredRun, s.scoredVersion = command.Run, command.Version
-	scores, err := s.scorer.ScoreRound(command.State, updates, memberCount)
-	if err != nil {
+	scores, err := s.scorer.ScoreRound(command.State, updates, memberCount, func(sample screening.Sample, candidates []int) (screening.Report, error) {
+		request.Sample = sample
+		for _, index := range candidates {
+			request.Candidates = append(request.Candidates, request.Updates[index])
+		}
+		return s.pool.MeasureUpdates(ctx, request)
+	})
+	if s.scoredRun = command.Run; err != nil {
 		return fmt.Errorf("screen round %d: %w", command.Version, err)
 	}
+	s.scoredVersion = command.Version
 	previous := command.State
 	command.State, command.Reasons = screening.AccumulateEvidence(previous, scores), map[uint32]string{}
 	for _, score := range scores {

@@ -152,7 +152,7 @@ func TestRevokedCoordinatorGrantsAggregatorNoLease(t *testing.T) {
 	t.Cleanup(func() { _ = mock.Close() })
 	require.NoError(t, aggregator.StartProcess())
 	c.waitUntil(func(t *assert.CollectT) { require.Greater(t, heartbeatCount.Load(), int32(1)) })
-	merge := protocol.Route("POST " + shard.SumsPath + "?parameters=9&first=0&end=1&updates=0")
+	merge := shard.RouteMerge
 	assert.Equal(t, http.StatusServiceUnavailable, c.getStatusCode(revoked, aggregator, merge))
 
 	memberTLS, err := identity.NewMemberTLS(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), revoked.AuthorityDigest, identity.RoleAggregator)
@@ -167,7 +167,7 @@ func TestLeaseOfAggregatorExpiresWithoutHeartbeatsAndIsRenewed(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 1)
 	aggregator, credentials := c.cluster.Aggregators[0], c.copyCredentials(c.cluster.Coordinators[0].Name)
-	merge := protocol.Route("POST " + shard.SumsPath + "?parameters=9&first=0&end=1&updates=0")
+	merge := shard.RouteMerge
 	waitForLease := func() {
 		c.waitUntil(func(t *assert.CollectT) {
 			require.Equal(t, http.StatusOK, c.getStatusCode(credentials, aggregator, merge))

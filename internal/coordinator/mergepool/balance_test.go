@@ -9,7 +9,6 @@ import (
 
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/codec/codectest"
-	"sparsemerge/internal/format/digest"
 )
 
 func computeImbalance(counts []int64) float64 {
@@ -27,10 +26,12 @@ func TestHotRangesSpreadOverShards(t *testing.T) {
 	const parameterCount, layerLength, roundCount = 40_000_000, 1_250_000, 8
 	partitioning, err := codec.NewPartitioning(parameterCount)
 	require.NoError(t, err)
-	encodeUpdate := func(entries codec.Entries) []byte {
-		payload, err := codec.EncodeUpdate(partitioning, entries)
-		require.NoError(t, err)
-		return payload
+	countEntries := func(entries codec.Entries) []int {
+		counts := make([]int, partitioning.GetPartitionCount())
+		for _, index := range entries.Indices {
+			counts[partitioning.GetStripePartition(int(index/codec.StripeLength))]++
+		}
+		return counts
 	}
 	var skewed codec.Entries
 	for localIndex := range uint32(partitioning.GetPartitionLength(0)) {
@@ -45,19 +46,16 @@ func TestHotRangesSpreadOverShards(t *testing.T) {
 			for _, layer := range []int{2 * round, 2*round + 1 + round%3*7} {
 				workload.HotRanges = append(workload.HotRanges, codectest.ListPeriodicRanges(layer*layerLength, (layer+1)*layerLength, pattern.period, pattern.length)...)
 			}
-			payloads := [][]byte{encodeUpdate(skewed), encodeUpdate(skewed)}
-			for seed := len(payloads); seed <= balanceSampleSize; seed++ {
-				payloads = append(payloads, encodeUpdate(workload.GenerateEntries(uint64(seed))))
+			samples := [][]int{countEntries(skewed), countEntries(skewed)}
+			for seed := len(samples); seed <= balanceSampleSize; seed++ {
+				samples = append(samples, countEntries(workload.GenerateEntries(uint64(seed))))
 			}
-			loads, err := estimateLoads(partitioning, payloads[:balanceSampleSize])
-			require.NoError(t, err)
-			entries, err := codec.CountPartitionEntries(partitioning, payloads[balanceSampleSize])
-			require.NoError(t, err)
+			loads, entries := estimateLoads(partitioning.GetPartitionCount(), samples[:balanceSampleSize]), samples[balanceSampleSize]
 			for shardCount := 4; shardCount <= 16; shardCount++ {
 				counts := make([]int64, shardCount)
-				for index, partitions := range splitPartitions(loads, shardCount) {
-					for _, count := range entries[partitions.First:partitions.End] {
-						counts[index] += int64(count)
+				for index, partitions := range splitPartitions(listIntegers(len(loads)), loads, shardCount) {
+					for _, partition := range partitions {
+						counts[index] += int64(entries[partition])
 					}
 				}
 				worst[shardCount] = max(worst[shardCount], computeImbalance(counts))
@@ -72,14 +70,9 @@ func TestMergeBalancesAnAdapterWithFewHotStripes(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.startAggregators(5)
 	workload := codectest.Workload{ParameterCount: testParameterCount, Density: 0.05, HotShare: 0.999, HotRanges: []codectest.Range{{End: 10 * codec.StripeLength}}}
-	payload, err := codec.EncodeUpdate(cluster.partitioning, workload.GenerateEntries(1))
-	require.NoError(t, err)
-	summary, err := codec.InspectUpdate(cluster.partitioning, payload)
-	require.NoError(t, err)
-	cluster.payloads.Store(digest.ComputeSHA256(payload), payload)
-	job := Job{ID: "a", ParameterCount: testParameterCount, Updates: []digest.Digest{digest.ComputeSHA256(payload)}, Checksum: summary.Checksum}
-	result, err := cluster.pool.MergeJob(t.Context(), job)
-	require.NoError(t, err)
+	job := cluster.createJob("a", 0)
+	cluster.saveUpdate(&job, workload.GenerateEntries(1))
+	result := cluster.mergeAndCheck(job)
 	require.Len(t, result.EntryCounts, 5)
 	require.LessOrEqual(t, computeImbalance(slices.Collect(maps.Values(result.EntryCounts))), 1.1)
 }
@@ -87,7 +80,7 @@ func TestMergeBalancesAnAdapterWithFewHotStripes(t *testing.T) {
 func TestFourUnusualFirstUpdatesDoNotDecideTheRanges(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.startAggregators(4)
-	job := cluster.createJob("a", 16).Job
+	job := cluster.createJob("a", 16)
 	for level := range int32(4) {
 		var entries codec.Entries
 		for index := range uint32(testParameterCount) {
@@ -95,15 +88,11 @@ func TestFourUnusualFirstUpdatesDoNotDecideTheRanges(t *testing.T) {
 				entries.Indices, entries.Levels = append(entries.Indices, index), append(entries.Levels, level+1)
 			}
 		}
-		payload, err := codec.EncodeUpdate(cluster.partitioning, entries)
-		require.NoError(t, err)
-		summary, err := codec.InspectUpdate(cluster.partitioning, payload)
-		require.NoError(t, err)
-		cluster.payloads.Store(digest.ComputeSHA256(payload), payload)
-		job.Updates, job.Checksum = slices.Insert(job.Updates, 0, digest.ComputeSHA256(payload)), job.Checksum+summary.Checksum
+		cluster.saveUpdate(&job, entries)
 	}
-	cluster.pool.PrefetchJob(t.Context(), Job{ID: job.ID, ParameterCount: job.ParameterCount, Updates: job.Updates[:balanceSampleSize]})
-	result, err := cluster.pool.MergeJob(t.Context(), job)
-	require.NoError(t, err)
+	first := job.Job
+	first.Payloads = job.Payloads[len(job.Payloads)-balanceSampleSize:]
+	cluster.pool.PrefetchJob(t.Context(), first)
+	result := cluster.mergeAndCheck(job)
 	require.Less(t, computeImbalance(slices.Collect(maps.Values(result.EntryCounts))), imbalanceLimit)
 }

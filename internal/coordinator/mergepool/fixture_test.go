@@ -1,14 +1,16 @@
 package mergepool
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509"
 	"encoding/json"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -21,8 +23,10 @@ import (
 	"sparsemerge/internal/aggregator"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/merging"
 )
 
 const (
@@ -31,17 +35,20 @@ const (
 	waitTimeout        = 30 * time.Second
 )
 
-// testCluster is one pool and its aggregators on loopback TLS.
+// testCluster is one pool, its aggregators and two stores on loopback TLS.
 type testCluster struct {
-	t            *testing.T
-	partitioning *codec.Partitioning
-	pool         *Pool
-	address      string
-	client       *http.Client
-	certificate  *x509.Certificate
-	coordinators []string
-	payloads     sync.Map
-	readCount    atomic.Int64
+	t                *testing.T
+	partitioning     *codec.Partitioning
+	pool             *Pool
+	address          string
+	client           *http.Client
+	certificate      *x509.Certificate
+	coordinators     []string
+	payloadDirectory string
+	stores           []*testServer
+	directory        placement.Directory
+	// sliceBytes counts what the stores have sent, and wholeReadCount the payloads that the leader has read whole.
+	sliceBytes, wholeReadCount atomic.Int64
 }
 
 func getAddress(server *httptest.Server) string {
@@ -52,7 +59,7 @@ func newTestCluster(t *testing.T) *testCluster {
 	t.Helper()
 	partitioning, err := codec.NewPartitioning(testParameterCount)
 	require.NoError(t, err)
-	cluster := &testCluster{t: t, partitioning: partitioning}
+	cluster := &testCluster{t: t, partitioning: partitioning, payloadDirectory: t.TempDir()}
 	listener := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var message shard.Heartbeat
 		if json.NewDecoder(request.Body).Decode(&message) == nil && cluster.pool.RecordHeartbeat(message, cluster.certificate) == nil {
@@ -61,75 +68,122 @@ func newTestCluster(t *testing.T) *testCluster {
 	}))
 	t.Cleanup(listener.Close)
 	cluster.address, cluster.client, cluster.certificate = getAddress(listener), listener.Client(), listener.Certificate()
+	cluster.client.Transport.(*http.Transport).MaxIdleConnsPerHost = 256
+	for index, name := range []string{"store-1", "store-2"} {
+		worker := &merging.Worker{OpenPayload: func(name digest.Digest) (*os.File, error) { return os.Open(cluster.getPath(name)) }}
+		store := cluster.startServer(func() http.Handler {
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				worker.ServeSlice(rewritingWriter{writer, func(content []byte) []byte {
+					cluster.sliceBytes.Add(int64(len(content)))
+					return content
+				}}, request)
+			})
+		})
+		cluster.stores = append(cluster.stores, store)
+		cluster.directory.Stores = append(cluster.directory.Stores, placement.Store{Name: name, Address: store.address, Replica: uint64(index + 1)})
+	}
 	cluster.pool = NewPool(PoolConfig{
-		Client:      cluster.client,
-		SelfAddress: testSelfAddress,
-		Logger:      slog.New(slog.DiscardHandler),
+		Client: cluster.client, SelfAddress: testSelfAddress, Logger: slog.New(slog.DiscardHandler), IsLeader: func() bool { return true },
+		Worker: &merging.Worker{Client: cluster.client, ListCoordinators: func() []string { return nil }},
 		ReadPayload: func(_ context.Context, update digest.Digest) ([]byte, error) {
-			cluster.readCount.Add(1)
-			if payload, found := cluster.payloads.Load(update); found {
-				return payload.([]byte), nil
-			}
-			return nil, fmt.Errorf("no payload %s", update)
+			cluster.wholeReadCount.Add(1)
+			content, err := os.ReadFile(cluster.getPath(update))
+			return content[min(len(content), protocol.UpdateOverhead):], err
 		},
 	})
 	// Tests of a timeout shorten it; the others must not depend on the speed of the machine.
-	cluster.pool.timeouts = timeouts{silent: waitTimeout, busy: waitTimeout, liveness: waitTimeout}
+	cluster.pool.timeouts = timeouts{silence: waitTimeout, lag: waitTimeout, stall: waitTimeout, liveness: waitTimeout}
 	return cluster
 }
 
-// testAggregator is a Server whose requests pass through a replaceable interceptor.
-type testAggregator struct {
+func (c *testCluster) getPath(name digest.Digest) string {
+	return filepath.Join(c.payloadDirectory, name.String())
+}
+
+// testServer is an aggregator or a store whose requests pass through a replaceable interceptor.
+type testServer struct {
 	address        string
 	listener       *httptest.Server
-	server         atomic.Pointer[aggregator.Server]
+	aggregator     atomic.Pointer[aggregator.Server]
 	interceptor    atomic.Pointer[interceptor]
 	stopHeartbeats func()
 }
 
 type interceptor func(writer http.ResponseWriter, request *http.Request, next http.Handler)
 
-func (a *testAggregator) interceptRequests(intercept interceptor) {
-	a.interceptor.Store(&intercept)
+func (s *testServer) interceptRequests(intercept interceptor) {
+	s.interceptor.Store(&intercept)
 }
 
-// waitForPrefetch returns once every session of the pool's prefetched job holds updateCount updates.
-func waitForPrefetch(t testing.TB, pool *Pool, updateCount int) {
-	t.Helper()
-	for _, session := range pool.prefetched.sessions {
-		waitUntil(t, func() bool {
-			session.mutex.Lock()
-			defer session.mutex.Unlock()
-			return len(session.merged) == updateCount
-		})
+func passRequest(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+	next.ServeHTTP(writer, request)
+}
+
+// blockRequest answers nothing until the client closes the connection.
+func blockRequest(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+	if connection, input, err := http.NewResponseController(writer).Hijack(); err == nil {
+		defer connection.Close()
+		_, _ = input.WriteTo(new(bytes.Buffer))
 	}
 }
 
-func (c *testCluster) startAggregators(count int) []*testAggregator {
-	aggregators := make([]*testAggregator, count)
+type rewritingWriter struct {
+	http.ResponseWriter
+	rewrite func(content []byte) []byte
+}
+
+func (w rewritingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w rewritingWriter) Write(content []byte) (int, error) {
+	_, err := w.ResponseWriter.Write(w.rewrite(content))
+	return len(content), err
+}
+
+// rewriteFrames returns an interceptor that changes each frame of a session.
+func rewriteFrames(rewrite func(frame *shard.Frame)) interceptor {
+	return func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		next.ServeHTTP(rewritingWriter{writer, func(content []byte) []byte {
+			frame, _ := shard.ReadFrame(bytes.NewReader(content))
+			rewrite(&frame)
+			return shard.EncodeFrame(frame)
+		}}, request)
+	}
+}
+
+func (c *testCluster) startServer(getHandler func() http.Handler) *testServer {
+	server := &testServer{stopHeartbeats: func() {}}
+	server.interceptRequests(passRequest)
+	server.listener = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		(*server.interceptor.Load())(writer, request, getHandler())
+	}))
+	server.listener.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	server.listener.StartTLS()
+	c.t.Cleanup(func() {
+		server.listener.CloseClientConnections()
+		server.listener.Close()
+	})
+	server.address = getAddress(server.listener)
+	return server
+}
+
+func (c *testCluster) startAggregators(count int) []*testServer {
+	aggregators := make([]*testServer, count)
 	for index := range aggregators {
-		worker := &testAggregator{stopHeartbeats: func() {}}
-		worker.interceptRequests(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-			next.ServeHTTP(writer, request)
-		})
-		worker.listener = httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			(*worker.interceptor.Load())(writer, request, worker.server.Load().NewHandler())
-		}))
-		c.t.Cleanup(worker.listener.Close)
-		worker.address = getAddress(worker.listener)
-		c.restartAggregator(worker)
-		aggregators[index] = worker
+		aggregators[index] = c.startServer(func() http.Handler { return aggregators[index].aggregator.Load().NewHandler() })
+		c.restartAggregator(aggregators[index])
 	}
 	return aggregators
 }
 
-// restartAggregator replaces the aggregator's Server by one without sessions.
-func (c *testCluster) restartAggregator(worker *testAggregator) {
+func (c *testCluster) restartAggregator(worker *testServer) {
 	worker.stopHeartbeats()
-	server := aggregator.NewServer(aggregator.ServerConfig{Address: worker.address, Coordinators: []string{c.address}, Client: c.client, Logger: slog.New(slog.DiscardHandler)})
-	worker.server.Store(server)
+	worker.listener.CloseClientConnections()
+	server := aggregator.NewServer(aggregator.ServerConfig{
+		Address: worker.address, Coordinators: []string{c.address}, Client: c.client, PeerClient: c.client, HasLease: func() bool { return true }, Logger: slog.New(slog.DiscardHandler),
+	})
+	worker.aggregator.Store(server)
 	worker.stopHeartbeats = runServer(c.t, server)
-	c.waitForHealth(worker, true)
+	waitUntil(c.t, func() bool { return slices.Contains(c.pool.registry.listWorkers(waitTimeout), worker.address) })
 }
 
 func runServer(t *testing.T, server *aggregator.Server) (stop func()) {
@@ -145,7 +199,7 @@ func runServer(t *testing.T, server *aggregator.Server) (stop func()) {
 	return stop
 }
 
-func (c *testCluster) getHealth(worker *testAggregator) protocol.AggregatorStatus {
+func (c *testCluster) getHealth(worker *testServer) protocol.AggregatorStatus {
 	for _, health := range c.pool.ListAggregators() {
 		if health.Address == worker.address {
 			return health
@@ -154,8 +208,18 @@ func (c *testCluster) getHealth(worker *testAggregator) protocol.AggregatorStatu
 	return protocol.AggregatorStatus{}
 }
 
-func (c *testCluster) waitForHealth(worker *testAggregator, expected bool) {
+func (c *testCluster) waitForHealth(worker *testServer, expected bool) {
 	waitUntil(c.t, func() bool { return c.getHealth(worker).Healthy == expected })
+}
+
+// waitForPrefetch returns once every session that is not replaced has merged the prefetched updates, and all partitions have one.
+func (c *testCluster) waitForPrefetch() {
+	m := c.pool.current
+	waitUntil(c.t, func() bool {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		return !slices.ContainsFunc(m.sessions, func(s *session) bool { return !s.isReplaced && s.mergedCount < len(m.payloads) })
+	})
 }
 
 func waitUntil(t testing.TB, condition func() bool) {
@@ -172,25 +236,34 @@ type testJob struct {
 
 // createJob saves updateCount updates; jobs with the same id share their first updates.
 func (c *testCluster) createJob(id string, updateCount int) testJob {
-	job := testJob{Job: Job{ID: id, ParameterCount: testParameterCount}, sums: make([]int32, testParameterCount)}
+	job := testJob{Job: Job{ID: id, ParameterCount: testParameterCount, Directory: c.directory, ChecksumKey: [32]byte{1}}, sums: make([]int32, testParameterCount)}
 	random := rand.New(rand.NewChaCha8(digest.ComputeSHA256([]byte(id))))
 	for range updateCount {
 		var entries codec.Entries
 		for index := random.IntN(100); index < testParameterCount; index += 1 + random.IntN(200) {
-			level := (1 + random.Int32N(5)) * (1 - 2*random.Int32N(2))
-			entries.Indices, entries.Levels = append(entries.Indices, uint32(index)), append(entries.Levels, level)
-			job.sums[index] += level
+			entries.Indices, entries.Levels = append(entries.Indices, uint32(index)), append(entries.Levels, (1+random.Int32N(5))*(1-2*random.Int32N(2)))
 		}
-		payload, err := codec.EncodeUpdate(c.partitioning, entries)
-		require.NoError(c.t, err)
-		summary, err := codec.InspectUpdate(c.partitioning, payload)
-		require.NoError(c.t, err)
-		c.payloads.Store(digest.ComputeSHA256(payload), payload)
-		job.Updates = append(job.Updates, digest.ComputeSHA256(payload))
-		job.Checksum += summary.Checksum
-		job.entryCount += int64(len(entries.Levels))
+		c.saveUpdate(&job, entries)
 	}
 	return job
+}
+
+func (c *testCluster) saveUpdate(job *testJob, entries codec.Entries) {
+	payload, err := codec.EncodeUpdate(c.partitioning, entries)
+	require.NoError(c.t, err)
+	summary, err := codec.InspectUpdate(c.partitioning.WithChecksumKey(job.ChecksumKey), payload)
+	require.NoError(c.t, err)
+	content := append(make([]byte, protocol.UpdateOverhead), payload...)
+	name := digest.ComputeSHA256(content)
+	if _, err := os.Stat(c.getPath(name)); err != nil {
+		require.NoError(c.t, os.WriteFile(c.getPath(name), content, 0o600))
+	}
+	job.Payloads = append(job.Payloads, placement.Payload{Digest: name, Size: len(content), Stores: []string{"store-1", "store-2"}})
+	job.Checksum += summary.Checksum
+	job.entryCount += int64(len(entries.Levels))
+	for position, index := range entries.Indices {
+		job.sums[index] += entries.Levels[position]
+	}
 }
 
 // mergeAndCheck merges job and compares the result with the job's own sums.

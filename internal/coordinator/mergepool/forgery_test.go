@@ -1,7 +1,6 @@
 package mergepool
 
 import (
-	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,23 +35,15 @@ func TestSumsThatAreForgedForThePublicChecksumAreNotPublished(t *testing.T) {
 	cluster := newTestCluster(t)
 	forgery, worker := findForgery(t, cluster.partitioning), cluster.startAggregators(1)[0]
 	job := cluster.createJob("a", 3)
-	job.ChecksumKey, job.Checksum = [32]byte{1}, 0
-	for _, update := range job.Updates {
-		payload, _ := cluster.payloads.Load(update)
-		summary, err := codec.InspectUpdate(cluster.partitioning.WithChecksumKey(job.ChecksumKey), payload.([]byte))
-		require.NoError(t, err)
-		job.Checksum += summary.Checksum
-	}
 	sums := make([]int32, cluster.partitioning.GetPartitionLength(0))
 	for index := range sums {
-		sums[index] = job.sums[cluster.partitioning.GetFlatIndex(0, uint32(index))]
+		sums[index] = job.sums[cluster.partitioning.GetFlatIndex(0, uint32(index))] + forgery[index]
 	}
-	correct := shard.AppendFrame(nil, codec.AppendBlock(nil, sums))
-	for index, change := range forgery {
-		sums[index] += change
-	}
-	forged := shard.AppendFrame(nil, codec.AppendBlock(nil, sums))
-	worker.interceptRequests(rewriteSums(func(body []byte) []byte { return bytes.Replace(body, correct, forged, 1) }))
+	worker.interceptRequests(rewriteSums(func(frame *shard.Frame) {
+		if frame.Partition == 0 {
+			frame.Content = codec.AppendBlock(nil, sums)
+		}
+	}))
 	cluster.mergeAndCheck(job)
 	require.Contains(t, cluster.getHealth(worker).Problem, "wrong sums")
 }

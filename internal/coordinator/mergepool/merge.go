@@ -6,199 +6,300 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/platform/wait"
 )
 
-const (
-	// stragglerFactor makes a first session late, despite progress, once it has taken the busy
-	// timeout longer than this multiple of the fastest shard's time.
-	stragglerFactor    = 3
-	stallCheckInterval = 25 * time.Millisecond
-	// maximumSessionCount covers the assigned aggregator, another aggregator and this process.
-	maximumSessionCount = 3
-)
+const latenessCheckInterval = 25 * time.Millisecond
 
-// timeouts decide when a pool stops relying on an aggregator. A late shard gets a further session;
-// earlier ones keep running and the first result wins, so a false alarm costs only duplicate work.
-type timeouts struct {
-	// silent makes a session late if its aggregator has sent neither heartbeats nor merge responses.
-	silent time.Duration
-	// busy makes a session late if its aggregator has sent heartbeats but no merge responses.
-	busy time.Duration
-	// liveness is the silence after which an aggregator receives no new shard and its sessions are late.
-	liveness time.Duration
-}
-
-var defaultTimeouts = timeouts{silent: 600 * time.Millisecond, busy: 1500 * time.Millisecond, liveness: 3 * time.Second}
-
-var errSessionLate = errors.New("aggregator is too slow")
-
-// merge is one call of Pool.MergeJob.
+// merge supervises the sessions of one job, from its first PrefetchJob to the end of its MergeJob.
 type merge struct {
-	*assignment
-	job      Job
-	flatSums []int32
-	// fastestShard is the duration of the first finished shard, or 0.
-	fastestShard atomic.Int64
+	pool         *Pool
+	jobID        string
+	partitioning *codec.Partitioning
+	// loads estimates each partition's entries. ranges has each aggregator's first partitions, and sampledCount is the job's size
+	// when they were chosen or last checked.
+	loads        []int
+	ranges       [][]int
+	sampledCount int
+
+	// ctx ends all sessions, and has the cause if this process cannot merge the job.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// closed closes at closeTime, and complete receives a value when the pass can end.
+	closed, complete chan struct{}
+	// writers counts the goroutines that are writing to the pool's sums.
+	writers sync.WaitGroup
+
+	mutex     sync.Mutex
+	directory placement.Directory
+	// payloads only grows. saveTimes has the time at which each was added.
+	payloads  []placement.Payload
+	saveTimes []time.Time
+	isAdded   map[digest.Digest]bool
+	closeTime time.Time
+	// sessions are those of the current pass. A wrong checksum starts another.
+	sessions []*session
+	// isMissing and results are indexed by the partition. The pool's sums are those of the last result.
+	isMissing []bool
+	results   [][]partitionResult
 }
 
-type shardResult struct {
-	shard.Summary
-	address string
+type partitionResult struct {
+	codec.SumStatistics
+	entryCount int64
+	session    *session
 }
 
-func (m *merge) computeResult() (Result, error) {
-	results := make([]shardResult, len(m.shards))
-	group, ctx := errgroup.WithContext(m.ctx)
-	for index := range m.shards {
-		group.Go(func() (err error) {
-			results[index], err = m.mergeShard(ctx, index, m.sessions[index])
-			return err
-		})
+func (p *Pool) startMerge(ctx context.Context, job Job, partitioning *codec.Partitioning) *merge {
+	partitionCount := partitioning.GetPartitionCount()
+	m := &merge{
+		pool: p, jobID: job.ID, partitioning: partitioning.WithChecksumKey(job.ChecksumKey), closed: make(chan struct{}), complete: make(chan struct{}, 1),
+		isAdded: map[digest.Digest]bool{}, isMissing: slices.Repeat([]bool{true}, partitionCount), results: make([][]partitionResult, partitionCount),
 	}
-	if err := group.Wait(); err != nil {
-		return Result{}, err
+	m.ctx, m.cancel = context.WithCancelCause(context.Background())
+	addresses := p.registry.listWorkers(p.timeouts.liveness)
+	if len(addresses) == 0 {
+		addresses = []string{localAddress}
 	}
-	if err := m.verifyResults(results); err != nil {
-		return Result{}, err
+	m.loads = m.sampleLoads(ctx, job, len(addresses))
+	m.ranges = splitPartitions(listIntegers(partitionCount), m.loads, len(addresses))
+	m.addPayloads(job)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := time.Now()
+	for index, partitions := range m.ranges {
+		m.startSession(&session{address: addresses[index], partitions: partitions, startTime: now})
 	}
-	entryCounts := map[string]int64{}
-	for _, result := range results {
-		entryCounts[cmp.Or(result.address, m.pool.config.SelfAddress)] += result.EntryCount
-	}
-	return Result{Sums: m.flatSums, SquaredNorm: addStatistics(results).SquaredNorm, EntryCounts: entryCounts}, nil
+	go func() {
+		for wait.SleepForDuration(m.ctx, latenessCheckInterval) {
+			m.replaceLateSessions()
+		}
+	}()
+	return m
 }
 
-func addStatistics(results []shardResult) (total codec.SumStatistics) {
-	for _, result := range results {
-		total.AddStatistics(result.SumStatistics)
+// addPayloads reports whether the merge now has exactly the payloads of job.
+func (m *merge) addPayloads(job Job) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.directory = job.Directory
+	for _, payload := range job.Payloads {
+		if !m.isAdded[payload.Digest] {
+			m.isAdded[payload.Digest], m.payloads, m.saveTimes = true, append(m.payloads, payload), append(m.saveTimes, time.Now())
+		}
 	}
-	return total
+	return len(m.payloads) == len(job.Payloads)
 }
 
-// verifyResults checks the checksum. While it is wrong, it merges the next shard again in this
-// process, and excludes that shard's aggregator if the two results differ.
-func (m *merge) verifyResults(results []shardResult) error {
-	for index, remote := range results {
-		if addStatistics(results).Checksum == m.job.Checksum || remote.address == localAddress {
+func (m *merge) isClosed() bool { return !m.closeTime.IsZero() }
+
+// startSession requires the mutex.
+func (m *merge) startSession(s *session) {
+	ctx, cancel := context.WithCancel(m.ctx)
+	s.merge, s.cancel, s.frameTime, s.progressTime = m, cancel, s.startTime, s.startTime
+	m.sessions = append(m.sessions, s)
+	go func() {
+		defer cancel()
+		err := s.runSession(ctx)
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if ctx.Err() != nil || !slices.Contains(m.sessions, s) {
+			return
+		}
+		switch s.endTime, s.err = time.Now(), err; {
+		case errors.Is(err, codec.ErrMalformed) && s.address != localAddress:
+			m.pool.excludeAggregator(s.address, fmt.Sprintf("it returned malformed sums for %s (%v)", m.jobID, err))
+		case errors.Is(err, codec.ErrMalformed) && !s.isFinal: // A store has sent a wrong slice.
+			m.endPass()
+		case err != nil && s.address == localAddress:
+			m.cancel(err)
+		}
+	}()
+}
+
+// endPass requires the mutex.
+func (m *merge) endPass() {
+	if len(m.complete) == 0 {
+		m.complete <- struct{}{}
+	}
+}
+
+func (m *merge) replaceLateSessions() {
+	if !m.pool.config.IsLeader() {
+		m.cancel(errors.New("this replica is no longer the leader"))
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var late []*session
+	now := time.Now()
+	for _, s := range m.sessions {
+		if !s.isReplaced && !s.isFinal && s.isLate(now, 1) {
+			late = append(late, s)
+		}
+	}
+	if len(late) > 0 {
+		m.reassignPartitions(late, now)
+	}
+}
+
+// reassignPartitions divides the missing partitions of sessions among the aggregators that have not had them, or else gives
+// them to this process. It requires the mutex.
+func (m *merge) reassignPartitions(sessions []*session, now time.Time) {
+	addresses := m.pool.registry.listWorkers(m.pool.timeouts.liveness)
+	for _, s := range m.sessions {
+		// The machines of a lost region become late one after the other. Later, the heartbeats show whether one has recovered.
+		if s.isLate(now, 0.5) && (s.isRunning() || now.Sub(s.endTime) < m.pool.timeouts.liveness) {
+			addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == s.address })
+		}
+	}
+	// Every session reads from every update, so each aggregator gets about one.
+	shareCount := max(1, len(addresses)/len(sessions))
+	for index, s := range sessions {
+		partitions := slices.DeleteFunc(slices.Clone(s.partitions), func(partition int) bool { return !m.isMissing[partition] })
+		predecessors := append(slices.Clone(s.predecessors), s.address)
+		candidates := slices.DeleteFunc(rotateList(addresses, index*shareCount), func(address string) bool { return slices.Contains(predecessors, address) })
+		if len(candidates) == 0 && s.address == localAddress {
 			continue
+		} else if len(candidates) == 0 {
+			candidates = []string{localAddress}
 		}
-		local, err := m.mergeShard(m.ctx, index, m.newSession(localAddress, m.shards[index]))
-		if err != nil {
-			return err
+		s.isReplaced = true
+		m.pool.registry.requestProbe(s.address)
+		m.pool.config.Logger.Warn("partitions reassigned", "job", m.jobID, "from", cmp.Or(s.address, m.pool.config.SelfAddress), "error", s.err)
+		for share, part := range splitPartitions(partitions, m.loads, min(shareCount, len(candidates))) {
+			m.startSession(&session{address: candidates[share], partitions: part, predecessors: predecessors, startTime: now})
 		}
-		if local.Checksum != remote.Checksum {
-			m.excludeAggregator(remote.address, "it returned wrong sums for "+m.job.ID)
-		}
-		results[index] = local
 	}
-	if checksum := addStatistics(results).Checksum; checksum != m.job.Checksum {
-		return fmt.Errorf("the sums have checksum %#x also when merged in this process, but the saved updates have %#x", checksum, m.job.Checksum)
+}
+
+var decodingBuffers = sync.Pool{New: func() any { return new([codec.MaximumPartitionLength]int32) }}
+
+// acceptSums takes the sums of a partition that is missing.
+func (m *merge) acceptSums(s *session, frame shard.Frame) error {
+	result := partitionResult{entryCount: frame.Count, session: s}
+	var sums []int32
+	if len(frame.Content) > 0 {
+		buffer := decodingBuffers.Get().(*[codec.MaximumPartitionLength]int32)
+		defer decodingBuffers.Put(buffer)
+		sums = buffer[:m.partitioning.GetPartitionLength(frame.Partition)]
+		if err := codec.DecodeBlock(sums, frame.Content); err != nil {
+			return fmt.Errorf("sums of partition %d: %w", frame.Partition, err)
+		}
+		result.SumStatistics = m.partitioning.MeasurePartition(frame.Partition, sums)
 	}
+	m.mutex.Lock()
+	if !m.isMissing[frame.Partition] || !slices.Contains(m.sessions, s) {
+		m.mutex.Unlock()
+		return nil
+	}
+	m.isMissing[frame.Partition], m.results[frame.Partition] = false, append(m.results[frame.Partition], result)
+	m.writers.Add(1)
+	defer m.writers.Done()
+	if !slices.Contains(m.isMissing, true) {
+		m.endPass()
+	}
+	m.mutex.Unlock()
+	m.pool.sums.writePartition(m.partitioning, frame.Partition, sums)
 	return nil
 }
 
-func (m *merge) excludeAggregator(address, reason string) {
-	m.pool.config.Logger.Error("aggregator excluded", "aggregator", address, "reason", reason)
-	m.pool.registry.excludeAggregator(address, reason)
-}
-
-type sessionOutcome struct {
-	session *session
-	encoded []byte
-	err     error
-}
-
-// mergeShard writes one shard of flatSums. When the newest session fails or stalls, it starts the
-// next: first on another aggregator, then in this process, which always finishes.
-func (m *merge) mergeShard(ctx context.Context, index int, newest *session) (shardResult, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	outcomes := make(chan sessionOutcome, maximumSessionCount)
-	startTime := time.Now()
-	for sessionCount := 1; ; sessionCount++ {
-		go func(session *session) {
-			encoded, err := session.computeSums(ctx, m.job.Updates)
-			outcomes <- sessionOutcome{session, encoded, err}
-		}(newest)
-		result, err := m.waitForResult(ctx, m.shards[index], newest, outcomes, sessionCount == 1)
-		if err == nil {
-			m.fastestShard.CompareAndSwap(0, int64(time.Since(startTime)))
-			return result, nil
-		}
-		if ctx.Err() != nil || newest.address == localAddress {
-			return shardResult{}, err
-		}
-		m.pool.registry.requestProbe(newest.address)
-		address := localAddress
-		// If no aggregator has answered in all that time, another one is unlikely to.
-		if sessionCount+1 < maximumSessionCount && (m.fastestShard.Load() > 0 || !errors.Is(err, errSessionLate)) {
-			address = m.chooseReplacement(index, newest.address)
-		}
-		m.pool.config.Logger.Warn("shard reassigned", "job", m.job.ID, "from", newest.address, "to", cmp.Or(address, m.pool.config.SelfAddress), "error", err)
-		newest = m.newSession(address, m.shards[index])
+// finishPass waits for endPass, and ends the sessions. Nothing writes to the results or the sums after it.
+func (m *merge) finishPass() error {
+	select {
+	case <-m.complete:
+	case <-m.ctx.Done():
 	}
+	m.mutex.Lock()
+	now := time.Now()
+	for _, s := range m.sessions {
+		isLate := s.isLate(now, 1)
+		if m.ctx.Err() == nil && s.address != localAddress && len(s.predecessors) == 0 {
+			m.pool.recordSpeed(s.address, isLate && s.isReplaced)
+		}
+		if s.isReplaced || isLate || slices.Contains(m.isMissing, true) {
+			s.cancel()
+		}
+	}
+	m.sessions, m.complete = nil, make(chan struct{}, 1)
+	m.mutex.Unlock()
+	m.writers.Wait()
+	return context.Cause(m.ctx)
 }
 
-// waitForResult returns the first valid result of any session, or an error once newest fails or is late.
-func (m *merge) waitForResult(ctx context.Context, partitions shard.Range, newest *session, outcomes <-chan sessionOutcome, isFirst bool) (shardResult, error) {
-	startTime := time.Now()
-	ticker := time.NewTicker(stallCheckInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return shardResult{}, ctx.Err()
-		case <-ticker.C:
-			if m.isSessionLate(newest, time.Since(startTime), isFirst) {
-				return shardResult{}, errSessionLate
+func (m *merge) getLastResult(partition int) partitionResult {
+	return m.results[partition][len(m.results[partition])-1]
+}
+
+// computeResult closes the job. While the checksum is wrong, each partition is merged by further processes, until two agree.
+func (m *merge) computeResult(checksum uint64) (Result, error) {
+	m.mutex.Lock()
+	m.closeTime = time.Now()
+	close(m.closed)
+	m.mutex.Unlock()
+	for isFinal := false; ; isFinal = m.startNextPass() {
+		if err := m.finishPass(); err != nil {
+			return Result{}, err
+		}
+		if slices.Contains(m.isMissing, true) {
+			continue
+		}
+		var total codec.SumStatistics
+		entryCounts := map[string]int64{}
+		for partition := range m.results {
+			result := m.getLastResult(partition)
+			total.AddStatistics(result.SumStatistics)
+			entryCounts[cmp.Or(result.session.address, m.pool.config.SelfAddress)] += result.entryCount
+		}
+		if total.Checksum == checksum || isFinal {
+			if total.Checksum != checksum {
+				m.pool.config.Logger.Error("a store has recorded a wrong checksum; the leader has merged the verified payloads itself", "job", m.jobID)
 			}
-		case outcome := <-outcomes:
-			result, err := m.decodeOutcome(partitions, outcome)
-			if err == nil || outcome.session == newest {
-				return result, err
-			}
+			m.excludeWrongAggregators()
+			return Result{Sums: m.pool.sums.values, SquaredNorm: total.SquaredNorm, EntryCounts: entryCounts}, nil
 		}
 	}
 }
 
-func (m *merge) isSessionLate(session *session, elapsed time.Duration, isFirst bool) bool {
-	if session.address == localAddress {
+// startNextPass reports whether the pass is final. That one trusts neither an aggregator nor a store.
+func (m *merge) startNextPass() (isFinal bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var unconfirmed []*session
+	isComplete := !slices.Contains(m.isMissing, true)
+	for partition := 0; isComplete && partition < len(m.results); partition++ {
+		results := m.results[partition]
+		last := m.getLastResult(partition)
+		isConfirmed := last.session.address == localAddress ||
+			slices.ContainsFunc(results[:len(results)-1], func(earlier partitionResult) bool { return earlier.Checksum == last.Checksum })
+		if m.isMissing[partition] = !isConfirmed; !isConfirmed && !slices.Contains(unconfirmed, last.session) {
+			unconfirmed = append(unconfirmed, last.session)
+		}
+	}
+	m.pool.config.Logger.Warn("the sums are wrong and are merged again", "job", m.jobID)
+	if len(unconfirmed) > 0 {
+		m.reassignPartitions(unconfirmed, time.Now())
 		return false
 	}
-	timeouts, fastest := m.pool.timeouts, time.Duration(m.fastestShard.Load())
-	withoutProgress := min(time.Since(*session.lastProgress.Load()), elapsed)
-	withoutHeartbeat := time.Since(m.pool.registry.getLastHeartbeat(session.address))
-	return min(withoutProgress, withoutHeartbeat) > timeouts.silent || withoutProgress > timeouts.busy ||
-		withoutHeartbeat > timeouts.liveness ||
-		isFirst && fastest > 0 && elapsed > timeouts.busy+stragglerFactor*fastest
+	m.isMissing = slices.Repeat([]bool{true}, len(m.results))
+	m.startSession(&session{address: localAddress, partitions: listIntegers(len(m.results)), startTime: time.Now(), isFinal: true})
+	return true
 }
 
-func (m *merge) decodeOutcome(partitions shard.Range, outcome sessionOutcome) (shardResult, error) {
-	if outcome.err != nil {
-		return shardResult{}, outcome.err
+func (m *merge) excludeWrongAggregators() {
+	isWrong := map[string]bool{localAddress: true}
+	for partition, results := range m.results {
+		for _, result := range results {
+			if address := result.session.address; result.Checksum != m.getLastResult(partition).Checksum && !isWrong[address] {
+				isWrong[address] = true
+				m.pool.excludeAggregator(address, "it returned wrong sums for "+m.jobID)
+			}
+		}
 	}
-	address := outcome.session.address
-	summary, err := shard.DecodeSums(m.partitioning, partitions, outcome.encoded, m.flatSums)
-	if err != nil && address != localAddress {
-		m.excludeAggregator(address, fmt.Sprintf("it returned malformed sums for %s (%v)", m.job.ID, err))
-	}
-	return shardResult{summary, address}, err
-}
-
-// chooseReplacement returns another aggregator with a recent heartbeat, or localAddress.
-func (m *merge) chooseReplacement(shardIndex int, failedAddress string) string {
-	candidates := slices.DeleteFunc(m.pool.registry.listHealthyAddresses(shard.HeartbeatInterval+m.pool.timeouts.silent), func(address string) bool {
-		return address == failedAddress
-	})
-	if len(candidates) == 0 {
-		return localAddress
-	}
-	return candidates[shardIndex%len(candidates)]
 }

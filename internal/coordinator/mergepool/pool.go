@@ -1,23 +1,24 @@
-// Package mergepool is the coordinator's side of a merge: it assigns ranges of partitions to the aggregators, verifies
-// their sums and encodes the version delta.
+// Package mergepool is the leader's side of the work on saved updates: it divides the merge and the screening among the
+// aggregators, and verifies their results. It also assigns members to the aggregators' caches.
 package mergepool
 
 import (
 	"context"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
+	"time"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
-	"sparsemerge/internal/format/parallel"
+	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/merging"
 )
 
 // Job names the updates of one round.
@@ -25,8 +26,9 @@ type Job struct {
 	// ID identifies the run and the round.
 	ID             string
 	ParameterCount int
-	// Updates may be in any order.
-	Updates []digest.Digest
+	// Payloads are distinct, and may be in any order.
+	Payloads  []placement.Payload
+	Directory placement.Directory
 	// Checksum is the sum of the updates' checksums mod 2^64. PrefetchJob ignores it.
 	Checksum uint64
 	// ChecksumKey is the key of those checksums; see codec.Partitioning.WithChecksumKey.
@@ -48,8 +50,12 @@ type PoolConfig struct {
 	Client *http.Client
 	// SelfAddress is the key in Result.EntryCounts of the entries that this process merged.
 	SelfAddress string
-	// ReadPayload returns the codec payload of a saved update. It is called concurrently.
+	// Worker does the work that no aggregator can.
+	Worker *merging.Worker
+	// ReadPayload returns the codec payload of an update that it has compared with its digest. It is called concurrently.
 	ReadPayload func(context.Context, digest.Digest) ([]byte, error)
+	// IsLeader ends the sessions of a former leader.
+	IsLeader func() bool
 	// ProbeAggregator returns nil if the aggregator at address answers. Without it, a heartbeat suffices for health.
 	ProbeAggregator func(address string) error
 	Logger          *slog.Logger
@@ -57,19 +63,16 @@ type PoolConfig struct {
 
 // Pool merges jobs on the live aggregators, or in this process if there is none.
 type Pool struct {
-	config   PoolConfig
-	timeouts timeouts
-	registry registry
+	config        PoolConfig
+	timeouts      timeouts
+	registry      registry
+	measureHedger client.Hedger
 
+	// mutex serializes PrefetchJob and MergeJob.
 	mutex sync.Mutex
-	// prefetched is the assignment of the job that PrefetchJob received last.
-	prefetched *assignment
-	// mergedJobID makes a PrefetchJob that arrives after the MergeJob of its job a no-op.
-	mergedJobID string
-
-	// mergeMutex serializes merges, which share flatSums to avoid the page faults of a new buffer.
-	mergeMutex sync.Mutex
-	flatSums   []int32
+	// current is the merge of the job that PrefetchJob received last, or nil.
+	current *merge
+	sums    sumBuffer
 }
 
 // NewPool returns a pool that knows no aggregator yet.
@@ -100,76 +103,71 @@ func (p *Pool) ListAggregators() []protocol.AggregatorStatus {
 }
 
 // PrefetchJob starts to merge the updates that job lists so far, so that MergeJob has little left to do.
-// It blocks only to read a sample of the updates, and a failure only makes MergeJob slower.
+// It blocks only to sample the updates, and a failure only makes MergeJob slower.
 func (p *Pool) PrefetchJob(ctx context.Context, job Job) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if job.ID == p.mergedJobID || len(job.Updates) < balanceSampleSize {
-		return
+	if len(job.Payloads) >= balanceSampleSize {
+		_ = p.prepareMerge(ctx, job) // MergeJob returns the same error.
 	}
-	addresses := p.registry.listHealthyAddresses(p.timeouts.liveness)
-	if p.prefetched != nil && (!p.prefetched.isForJob(job) || !slices.Equal(p.prefetched.addresses, addresses) || p.prefetched.isUnbalanced(ctx, job)) {
-		p.prefetched.cancel()
-		p.prefetched = nil
-	}
-	if p.prefetched == nil {
-		var err error
-		if p.prefetched, err = p.newAssignment(ctx, job, addresses); err != nil {
-			p.config.Logger.Warn("prefetch failed", "job", job.ID, "error", err)
-			return
-		}
-		go func() {
-			p.mergeMutex.Lock()
-			defer p.mergeMutex.Unlock()
-			p.allocateSums(job.ParameterCount)
-		}()
-	}
-	p.prefetched.prefetchUpdates(slices.Clone(job.Updates))
 }
 
-// MergeJob returns the sum of exactly job.Updates, verified against job.Checksum. Slow, dead or faulty
+// MergeJob returns the sum of exactly job.Payloads, verified against job.Checksum. Slow, dead or faulty
 // aggregators cost time only; an error means that ctx ended or that this process cannot merge the job.
 func (p *Pool) MergeJob(ctx context.Context, job Job) (Result, error) {
-	if len(job.Updates) > codec.MaximumUpdateCount {
-		return Result{}, fmt.Errorf("job %s has %d updates, more than %d", job.ID, len(job.Updates), codec.MaximumUpdateCount)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err := p.prepareMerge(ctx, job); err != nil {
+		return Result{}, fmt.Errorf("assign job %s: %w", job.ID, err)
 	}
-	p.mergeMutex.Lock()
-	defer p.mergeMutex.Unlock()
-	assignment, err := p.takeAssignment(ctx, job)
+	m := p.current
+	p.current = nil
+	// The delay lets the responses end, so that the next round finds their connections open and at full speed.
+	defer time.AfterFunc(shard.ProgressInterval, func() { m.cancel(nil) })
+	defer context.AfterFunc(ctx, func() { m.cancel(ctx.Err()) })()
+	result, err := m.computeResult(job.Checksum)
 	if err != nil {
-		return Result{}, fmt.Errorf("assign job %s: %w", job.ID, errors.Join(ctx.Err(), err))
-	}
-	defer assignment.cancel()
-	defer context.AfterFunc(ctx, assignment.cancel)()
-	p.allocateSums(job.ParameterCount)
-	job.Updates = slices.Clone(job.Updates) // Abandoned sessions can outlive this call.
-	result, err := (&merge{assignment: assignment, job: job, flatSums: p.flatSums}).computeResult()
-	if err != nil {
-		return Result{}, fmt.Errorf("merge job %s: %w", job.ID, errors.Join(ctx.Err(), err))
+		return Result{}, fmt.Errorf("merge job %s: %w", job.ID, err)
 	}
 	return result, nil
 }
 
-// allocateSums sizes flatSums and touches its pages, so that a new leader takes the page faults
-// while the round is still open. The caller holds mergeMutex.
-func (p *Pool) allocateSums(parameterCount int) {
-	if len(p.flatSums) == parameterCount {
-		return
+// prepareMerge makes p.current a merge of exactly job.Payloads.
+func (p *Pool) prepareMerge(ctx context.Context, job Job) error {
+	if len(job.Payloads) > codec.MaximumUpdateCount {
+		return fmt.Errorf("it has %d updates, more than %d", len(job.Payloads), codec.MaximumUpdateCount)
 	}
-	p.flatSums = make([]int32, parameterCount)
-	parallel.RunLoop(parameterCount/codec.StripeLength, func(stripe int) { p.flatSums[stripe*codec.StripeLength] = 0 })
+	partitioning, err := p.config.Worker.GetPartitioning(shard.Assignment{ParameterCount: job.ParameterCount})
+	if err != nil {
+		return err
+	}
+	if m := p.current; m != nil {
+		if m.ctx.Err() == nil && m.jobID == job.ID && m.addPayloads(job) && !m.isUnbalanced(ctx, job) {
+			return nil
+		}
+		m.cancel(nil)
+	}
+	p.current = p.startMerge(ctx, job, partitioning)
+	p.sums.allocateValues(partitioning)
+	return nil
 }
 
-// takeAssignment returns the prefetched assignment of job, or a new one.
-func (p *Pool) takeAssignment(ctx context.Context, job Job) (*assignment, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.mergedJobID = job.ID
-	if prefetched := p.prefetched; prefetched != nil && prefetched.isForJob(job) {
-		if p.prefetched = nil; !prefetched.isUnbalanced(ctx, job) {
-			return prefetched, nil
-		}
-		prefetched.cancel()
+// readVerifiedUpdate is a merging.ReadFunc.
+func (p *Pool) readVerifiedUpdate(ctx context.Context, partitioning *codec.Partitioning, _ []int, _ placement.Directory, payload placement.Payload) (*codec.Update, error) {
+	content, err := p.config.ReadPayload(ctx, payload.Digest)
+	if err != nil {
+		return nil, err
 	}
-	return p.newAssignment(ctx, job, p.registry.listHealthyAddresses(p.timeouts.liveness))
+	return codec.ParseUpdate(partitioning, content)
+}
+
+func (p *Pool) excludeAggregator(address, reason string) {
+	p.config.Logger.Error("aggregator excluded", "aggregator", address, "reason", reason)
+	p.registry.excludeAggregator(address, reason)
+}
+
+func (p *Pool) recordSpeed(address string, isLate bool) {
+	if period := p.registry.recordSpeed(address, isLate); period > 0 {
+		p.config.Logger.Warn("an aggregator is repeatedly late, and gets no partitions for a while", "aggregator", address, "seconds", period.Seconds())
+	}
 }

@@ -1,13 +1,10 @@
 package mergepool
 
 import (
-	"bytes"
 	"context"
 	"crypto/x509"
-	"io"
 	"log/slog"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -19,50 +16,62 @@ import (
 	"sparsemerge/internal/aggregator"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/shard"
 )
 
-func TestMergeGivesTheSameDeltaForAnyAggregatorCount(t *testing.T) {
+func TestMergeGivesTheSameSumsForAnyAggregatorCount(t *testing.T) {
 	for _, aggregatorCount := range []int{0, 1, 3, 7} {
 		t.Run(strconv.Itoa(aggregatorCount), func(t *testing.T) {
 			t.Parallel()
 			cluster := newTestCluster(t)
 			cluster.startAggregators(aggregatorCount)
-			for _, updateCount := range []int{0, 1, 2*shard.MaximumBatchCount + 1} {
-				cluster.readCount.Store(0)
+			for _, updateCount := range []int{1, 129, 0} { // The empty job must clear the sums of the previous one.
 				result := cluster.mergeAndCheck(cluster.createJob(strconv.Itoa(updateCount), updateCount))
 				require.Len(t, result.EntryCounts, max(aggregatorCount, 1))
-				require.EqualValues(t, updateCount, cluster.readCount.Load(), "each payload is read once")
 			}
+			require.Zero(t, cluster.wholeReadCount.Load())
 		})
 	}
 }
 
-func TestSparseMergeClearsThePreviousJobsSums(t *testing.T) {
+func TestPayloadsCrossTheNetworkOnceAndBeforeTheClose(t *testing.T) {
 	cluster := newTestCluster(t)
-	cluster.startAggregators(2)
-	cluster.mergeAndCheck(cluster.createJob("a", 3))
-	job := cluster.createJob("b", 0)
-	result, err := cluster.pool.MergeJob(t.Context(), job.Job)
-	require.NoError(t, err)
-	require.Equal(t, job.sums, result.Sums)
+	cluster.startAggregators(4)
+	job, size := cluster.createJob("a", 0), 0
+	for level := range int32(balanceSampleSize) {
+		var entries codec.Entries
+		for index := uint32(0); index < testParameterCount; index += 1 + index*index%5 {
+			entries.Indices, entries.Levels = append(entries.Indices, index), append(entries.Levels, 1+level+int32(index%100))
+		}
+		cluster.saveUpdate(&job, entries)
+		size += job.Payloads[level].Size
+	}
+	cluster.pool.PrefetchJob(t.Context(), job.Job)
+	cluster.waitForPrefetch()
+	for _, store := range cluster.stores {
+		store.interceptRequests(blockRequest)
+	}
+	cluster.mergeAndCheck(job)
+	// The second copy allows for the reads that a busy machine has hedged. Whole payloads would be four copies.
+	require.InDelta(t, 1.5, float64(cluster.sliceBytes.Load())/float64(size), 0.6)
 }
 
 func TestPrefetchMergesExactlyTheFinalList(t *testing.T) {
-	cases := map[string]func(*testCluster, *testAggregator) testJob{
-		"more updates": func(cluster *testCluster, _ *testAggregator) testJob { return cluster.createJob("a", 30) },
-		"other order": func(cluster *testCluster, _ *testAggregator) testJob {
+	cases := map[string]func(*testCluster, *testServer) testJob{
+		"more updates": func(cluster *testCluster, _ *testServer) testJob { return cluster.createJob("a", 30) },
+		"other order": func(cluster *testCluster, _ *testServer) testJob {
 			job := cluster.createJob("a", 30)
-			slices.Reverse(job.Updates)
+			slices.Reverse(job.Payloads)
 			return job
 		},
-		"fewer updates": func(cluster *testCluster, _ *testAggregator) testJob { return cluster.createJob("a", 10) },
-		"other job":     func(cluster *testCluster, _ *testAggregator) testJob { return cluster.createJob("b", 30) },
-		"aggregator restarted": func(cluster *testCluster, worker *testAggregator) testJob {
+		"fewer updates": func(cluster *testCluster, _ *testServer) testJob { return cluster.createJob("a", 10) },
+		"other job":     func(cluster *testCluster, _ *testServer) testJob { return cluster.createJob("b", 30) },
+		"aggregator restarted": func(cluster *testCluster, worker *testServer) testJob {
 			cluster.restartAggregator(worker)
 			return cluster.createJob("a", 30)
 		},
-		"aggregator added": func(cluster *testCluster, _ *testAggregator) testJob {
+		"aggregator added": func(cluster *testCluster, _ *testServer) testJob {
 			cluster.startAggregators(1)
 			cluster.pool.PrefetchJob(cluster.t.Context(), cluster.createJob("a", 25).Job)
 			return cluster.createJob("a", 30)
@@ -73,46 +82,29 @@ func TestPrefetchMergesExactlyTheFinalList(t *testing.T) {
 			t.Parallel()
 			cluster := newTestCluster(t)
 			worker := cluster.startAggregators(2)[0]
+			job := cluster.createJob("a", 20).Job
 			for updateCount := range 21 {
-				cluster.pool.PrefetchJob(cluster.t.Context(), cluster.createJob("a", updateCount).Job)
+				job.Payloads = job.Payloads[:updateCount]
+				cluster.pool.PrefetchJob(t.Context(), job)
 			}
-			waitForPrefetch(t, cluster.pool, 20)
-			result := cluster.mergeAndCheck(createFinalJob(cluster, worker))
-			require.Contains(t, result.EntryCounts, worker.address)
-			require.True(t, cluster.getHealth(worker).Healthy)
+			cluster.waitForPrefetch()
+			require.NotContains(t, cluster.mergeAndCheck(createFinalJob(cluster, worker)).EntryCounts, testSelfAddress)
+			require.Contains(t, cluster.mergeAndCheck(cluster.createJob("c", 1)).EntryCounts, worker.address)
 		})
 	}
 }
 
-func blockRequest(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
-	_, _ = io.Copy(io.Discard, request.Body)
-	<-request.Context().Done()
-}
-
-// rewriteSums returns an interceptor that changes the body of every sums response.
-func rewriteSums(rewrite func(body []byte) []byte) interceptor {
-	return func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		if request.URL.Path != shard.SumsPath {
-			next.ServeHTTP(writer, request)
-			return
+// rewriteSums returns an interceptor that changes each frame that has sums.
+func rewriteSums(rewrite func(frame *shard.Frame)) interceptor {
+	return rewriteFrames(func(frame *shard.Frame) {
+		if frame.Partition >= 0 {
+			rewrite(frame)
 		}
-		recorder := httptest.NewRecorder()
-		next.ServeHTTP(recorder, request)
-		_, _ = writer.Write(rewrite(recorder.Body.Bytes()))
-	}
+	})
 }
 
-// dropFirstUpdate makes the aggregator return well-formed sums that lack one update of each batch.
-func dropFirstUpdate(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-	body, _ := io.ReadAll(request.Body)
-	if frames, _ := shard.SplitFrames(body, shard.MaximumBatchCount); len(frames) > 0 {
-		partitioning, _ := codec.NewPartitioning(testParameterCount)
-		empty, _ := codec.EncodeUpdate(partitioning, codec.Entries{})
-		body = append(shard.AppendFrame(nil, empty), body[shard.FrameLengthSize+len(frames[0]):]...)
-	}
-	request.Body = io.NopCloser(bytes.NewReader(body))
-	next.ServeHTTP(writer, request)
-}
+// dropSums makes an aggregator return well-formed zeros.
+var dropSums = rewriteSums(func(frame *shard.Frame) { frame.Content = nil })
 
 // Promise: a faulty aggregator costs time but never changes a version.
 func TestMergeSurvivesFaultyAggregators(t *testing.T) {
@@ -123,37 +115,30 @@ func TestMergeSurvivesFaultyAggregators(t *testing.T) {
 		expectedProblem string
 	}{
 		{"aborts connections", func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) }, ""},
-		{"loses every session", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
-			writer.WriteHeader(http.StatusConflict)
-		}, ""},
-		{"declares an oversize response", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
-			writer.Header().Set("Content-Length", "1000000000000")
-		}, ""},
-		{"wrong sums", dropFirstUpdate, "wrong sums"},
-		{"empty sums", rewriteSums(func([]byte) []byte { return nil }), "malformed sums"},
-		{"truncated sums", rewriteSums(func(body []byte) []byte { return body[:len(body)-1] }), "malformed sums"},
-		{"corrupt sums", rewriteSums(func(body []byte) []byte {
-			body[len(body)/2] ^= 0x10
-			return body
-		}), "sums for a"},
+		{"reports failures", rewriteFrames(func(frame *shard.Frame) { frame.Partition = shard.FrameFailure }), ""},
+		{"oversize sums", rewriteSums(func(frame *shard.Frame) { frame.Content = make([]byte, 4<<20) }), "malformed sums"},
+		{"sums before the close", rewriteFrames(func(frame *shard.Frame) { frame.Partition = 0 }), "sums for a"},
+		{"sums of other partitions", rewriteSums(func(frame *shard.Frame) { frame.Partition += 1000 }), "malformed sums"},
+		{"wrong sums", dropSums, "wrong sums"},
+		{"truncated sums", rewriteSums(func(frame *shard.Frame) { frame.Content = frame.Content[:len(frame.Content)-1] }), "malformed sums"},
+		{"corrupt sums", rewriteSums(func(frame *shard.Frame) { frame.Content[len(frame.Content)/2] ^= 0x10 }), "sums for a"},
 	}
 	for _, testCase := range cases {
-		for _, faultyCount := range []int{1, 3} {
+		for _, faultyCount := range []int{1, 2, 4} {
 			t.Run(testCase.name+"/"+strconv.Itoa(faultyCount), func(t *testing.T) {
 				t.Parallel()
 				cluster := newTestCluster(t)
-				aggregators := cluster.startAggregators(3)
+				aggregators := cluster.startAggregators(4)
 				for _, worker := range aggregators[:faultyCount] {
 					worker.interceptRequests(testCase.intercept)
 				}
-				cluster.pool.PrefetchJob(cluster.t.Context(), cluster.createJob("a", balanceSampleSize).Job)
+				cluster.pool.PrefetchJob(t.Context(), cluster.createJob("a", balanceSampleSize).Job)
 				result := cluster.mergeAndCheck(cluster.createJob("a", 10))
+				if faultyCount == 1 {
+					require.NotContains(t, result.EntryCounts, testSelfAddress, "the other aggregators must take the partitions")
+				}
 				for index, worker := range aggregators {
-					problem := cluster.getHealth(worker).Problem
-					if index < faultyCount {
-						require.NotContains(t, result.EntryCounts, worker.address)
-					}
-					if index < faultyCount && testCase.expectedProblem != "" {
+					if problem := cluster.getHealth(worker).Problem; index < faultyCount && testCase.expectedProblem != "" {
 						require.Contains(t, problem, testCase.expectedProblem)
 					} else {
 						require.NotContains(t, problem, "excluded")
@@ -164,50 +149,65 @@ func TestMergeSurvivesFaultyAggregators(t *testing.T) {
 	}
 }
 
+func TestMergeSurvivesAFaultyStore(t *testing.T) {
+	rewriteSlices := func(rewrite func(slice []byte)) interceptor {
+		return func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+			next.ServeHTTP(rewritingWriter{writer, func(content []byte) []byte {
+				rewrite(content)
+				return content
+			}}, request)
+		}
+	}
+	for name, intercept := range map[string]interceptor{
+		"paused": blockRequest,
+		"lacks payloads": func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+			http.NotFound(writer, request)
+		},
+		"corrupt headers":  rewriteSlices(func(slice []byte) { slice[0]++ }),
+		"corrupt segments": rewriteSlices(func(slice []byte) { slice[len(slice)-20] ^= 0xff }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := newTestCluster(t)
+			cluster.startAggregators(3)
+			cluster.stores[0].interceptRequests(intercept)
+			cluster.mergeAndCheck(cluster.createJob("a", 20))
+			require.Equal(t, name == "corrupt segments", cluster.wholeReadCount.Load() > 0)
+		})
+	}
+}
+
 func TestExclusionLastsUntilRestart(t *testing.T) {
 	cluster := newTestCluster(t)
 	worker := cluster.startAggregators(2)[0]
-	worker.interceptRequests(dropFirstUpdate)
+	worker.interceptRequests(dropSums)
 	cluster.mergeAndCheck(cluster.createJob("a", 3))
-	var requestCount atomic.Int64
-	worker.interceptRequests(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		requestCount.Add(1)
-		next.ServeHTTP(writer, request)
-	})
-	cluster.mergeAndCheck(cluster.createJob("b", 3))
-	require.Zero(t, requestCount.Load())
+	worker.interceptRequests(passRequest)
+	require.NotContains(t, cluster.mergeAndCheck(cluster.createJob("b", 3)).EntryCounts, worker.address)
 	cluster.restartAggregator(worker)
 	require.Contains(t, cluster.mergeAndCheck(cluster.createJob("c", 3)).EntryCounts, worker.address)
 }
 
-func TestMergeReassignsShardsOfUnresponsiveAggregators(t *testing.T) {
-	dripResponse := func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		if request.URL.Path != shard.SumsPath {
-			next.ServeHTTP(writer, request)
-			return
+func TestMergeReassignsThePartitionsOfUnresponsiveAggregators(t *testing.T) {
+	withholdSums := rewriteFrames(func(frame *shard.Frame) { *frame = shard.Frame{Partition: shard.FrameProgress} })
+	sendOnlyProgress := func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		for withholdSums(writer, request, next); request.Context().Err() == nil; time.Sleep(shard.ProgressInterval) {
+			_, _ = writer.Write(shard.EncodeFrame(shard.Frame{Partition: shard.FrameProgress}))
+			_ = http.NewResponseController(writer).Flush()
 		}
-		_, _ = writer.Write([]byte{0})
-		_ = http.NewResponseController(writer).Flush()
-		<-request.Context().Done()
 	}
-	for name, intercept := range map[string]interceptor{"paused": blockRequest, "unreachable": blockRequest, "incomplete response": dripResponse} {
+	for name, intercept := range map[string]interceptor{"paused": blockRequest, "no progress": sendOnlyProgress} {
 		for _, faultyCount := range []int{1, 3} {
 			t.Run(name+"/"+strconv.Itoa(faultyCount), func(t *testing.T) {
 				t.Parallel()
 				cluster := newTestCluster(t)
-				if name == "paused" {
-					cluster.pool.timeouts.silent = defaultTimeouts.silent
-				} else {
-					cluster.pool.timeouts.busy = defaultTimeouts.busy
-				}
+				cluster.pool.timeouts = defaultTimeouts
 				faulty := cluster.startAggregators(3)[:faultyCount]
 				for _, worker := range faulty {
 					worker.interceptRequests(intercept)
-					if name == "paused" {
-						worker.stopHeartbeats()
-					}
 				}
-				cluster.pool.PrefetchJob(cluster.t.Context(), cluster.createJob("a", balanceSampleSize).Job)
+				cluster.pool.PrefetchJob(t.Context(), cluster.createJob("a", balanceSampleSize).Job)
+				cluster.waitForPrefetch() // The replacement does not wait for the close.
 				result := cluster.mergeAndCheck(cluster.createJob("a", 10))
 				for _, worker := range faulty {
 					require.NotContains(t, result.EntryCounts, worker.address)
@@ -217,32 +217,42 @@ func TestMergeReassignsShardsOfUnresponsiveAggregators(t *testing.T) {
 	}
 }
 
-// A slow session is not cancelled when it is duplicated, so an overloaded machine still finishes.
-func TestSlowAggregatorCanStillWin(t *testing.T) {
+func TestLateSessionStillCompletesItsPartitions(t *testing.T) {
 	cluster := newTestCluster(t)
-	cluster.pool.timeouts.busy = time.Millisecond
-	worker := cluster.startAggregators(1)[0]
-	job := cluster.createJob("a", 3)
-	assignment, err := cluster.pool.newAssignment(t.Context(), job.Job, []string{worker.address})
-	require.NoError(t, err)
-	// The first session keeps its own cache; the fallback in this process blocks on its reads.
-	fallbackStarted := make(chan struct{}, len(job.Updates))
-	assignment.payloads = newPayloadCache(assignment.ctx, func(ctx context.Context, _ digest.Digest) ([]byte, error) {
-		fallbackStarted <- struct{}{}
-		<-ctx.Done()
-		return nil, ctx.Err()
-	})
-	cluster.pool.prefetched = assignment
-	worker.interceptRequests(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		if request.URL.Path == shard.SumsPath {
-			<-fallbackStarted
-		}
+	cluster.pool.timeouts.silence = time.Millisecond
+	aggregators := cluster.startAggregators(1)
+	replacementStarted := make(chan struct{}, 100)
+	cluster.pool.config.Worker.Client = &http.Client{Transport: blockedTransport{replacementStarted}}
+	aggregators[0].interceptRequests(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		<-replacementStarted
 		next.ServeHTTP(writer, request)
 	})
-	require.Contains(t, cluster.mergeAndCheck(job).EntryCounts, worker.address)
+	require.Contains(t, cluster.mergeAndCheck(cluster.createJob("a", 3)).EntryCounts, aggregators[0].address)
 }
 
-func TestSilentAggregatorGetsNoShard(t *testing.T) {
+type blockedTransport struct{ requests chan<- struct{} }
+
+func (b blockedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	b.requests <- struct{}{}
+	<-request.Context().Done()
+	return nil, request.Context().Err()
+}
+
+func TestRepeatedlyLateAggregatorGetsNoPartitions(t *testing.T) {
+	cluster := newTestCluster(t)
+	worker := cluster.startAggregators(3)[0]
+	var requestCount atomic.Int64
+	worker.interceptRequests(func(http.ResponseWriter, *http.Request, http.Handler) {
+		requestCount.Add(1)
+		panic(http.ErrAbortHandler)
+	})
+	for round := range 5 {
+		cluster.mergeAndCheck(cluster.createJob(strconv.Itoa(round), 1))
+	}
+	require.EqualValues(t, 2, requestCount.Load())
+}
+
+func TestSilentAggregatorGetsNoPartitions(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t)
 	cluster.pool.timeouts.liveness = defaultTimeouts.liveness
@@ -253,39 +263,56 @@ func TestSilentAggregatorGetsNoShard(t *testing.T) {
 	require.NotContains(t, cluster.mergeAndCheck(cluster.createJob("a", 3)).EntryCounts, aggregators[0].address)
 }
 
+func TestWrongRecordedChecksumYieldsTheSumsOfTheVerifiedPayloads(t *testing.T) {
+	cluster := newTestCluster(t)
+	aggregators := cluster.startAggregators(2)
+	job := cluster.createJob("a", 3)
+	job.Checksum++
+	require.Equal(t, map[string]int64{testSelfAddress: job.entryCount}, cluster.mergeAndCheck(job).EntryCounts)
+	require.EqualValues(t, 3, cluster.wholeReadCount.Load())
+	for _, worker := range aggregators {
+		require.True(t, cluster.getHealth(worker).Healthy)
+	}
+}
+
 func TestMergeReportsErrors(t *testing.T) {
 	cluster := newTestCluster(t)
 	worker := cluster.startAggregators(1)[0]
-
 	job := cluster.createJob("a", 3).Job
-	job.Checksum++
+	job.Payloads = []placement.Payload{{Digest: digest.Digest{1}, Member: 7}}
 	_, err := cluster.pool.MergeJob(t.Context(), job)
-	require.ErrorContains(t, err, "also when merged in this process")
-	require.NotContains(t, cluster.getHealth(worker).Problem, "excluded")
+	require.ErrorContains(t, err, "of member 7")
+	require.True(t, cluster.getHealth(worker).Healthy)
 
-	job.Updates = []digest.Digest{{1}}
-	_, err = cluster.pool.MergeJob(t.Context(), job)
-	require.ErrorContains(t, err, "no payload")
-
-	job.Updates = make([]digest.Digest, codec.MaximumUpdateCount+1)
+	job.Payloads = make([]placement.Payload, codec.MaximumUpdateCount+1)
 	_, err = cluster.pool.MergeJob(t.Context(), job)
 	require.ErrorContains(t, err, "65537 updates")
 
 	worker.interceptRequests(blockRequest)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 	defer cancel()
-	cluster.pool.config.ReadPayload = func(ctx context.Context, _ digest.Digest) ([]byte, error) {
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
 	_, err = cluster.pool.MergeJob(ctx, cluster.createJob("b", 3).Job)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestFormerLeaderEndsItsSessions(t *testing.T) {
+	cluster := newTestCluster(t)
+	var isDeposed, hasEnded atomic.Bool
+	cluster.pool.config.IsLeader = func() bool { return !isDeposed.Load() }
+	cluster.startAggregators(1)[0].interceptRequests(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		defer hasEnded.Store(true)
+		next.ServeHTTP(writer, request)
+	})
+	cluster.pool.PrefetchJob(t.Context(), cluster.createJob("a", balanceSampleSize).Job)
+	cluster.waitForPrefetch()
+	isDeposed.Store(true)
+	waitUntil(t, hasEnded.Load)
 }
 
 func TestServerLearnsNewCoordinators(t *testing.T) {
 	first, second := newTestCluster(t), newTestCluster(t)
 	first.coordinators = []string{second.address}
-	worker := &testAggregator{address: "127.0.0.1:1"}
+	worker := &testServer{address: "127.0.0.1:1"}
 	runServer(t, aggregator.NewServer(aggregator.ServerConfig{Address: worker.address, Coordinators: []string{first.address}, Client: first.client, Logger: slog.New(slog.DiscardHandler)}))
 	second.waitForHealth(worker, true)
 }

@@ -15,8 +15,12 @@ import (
 const (
 	// retentionPeriod is how long a silent aggregator is remembered.
 	retentionPeriod = 10 * time.Minute
-	// exclusionPeriod is how long an aggregator that returned wrong sums receives no shard, unless it restarts.
+	// exclusionPeriod is how long an aggregator that returned wrong sums receives no partitions, unless it restarts.
 	exclusionPeriod = time.Hour
+	// An aggregator that is late in a second merge gets no partitions for initialBackoff. Each further late merge doubles that
+	// time, up to maximumLateCount, and each punctual one halves it.
+	initialBackoff   = 15 * time.Second
+	maximumLateCount = 6
 )
 
 // registry tracks the aggregators that send heartbeats to this coordinator.
@@ -32,6 +36,8 @@ type aggregatorRecord struct {
 	lastHeartbeat   time.Time
 	excludedUntil   time.Time
 	exclusionReason string
+	lateCount       int
+	backoffEnd      time.Time
 	// connectionProblem says why this coordinator cannot reach an aggregator whose heartbeats arrive.
 	connectionProblem     string
 	needsProbe, isProbing bool
@@ -95,10 +101,19 @@ func (r *registry) excludeAggregator(address, reason string) {
 	r.records[address] = record
 }
 
-func (r *registry) getLastHeartbeat(address string) time.Time {
+// recordSpeed takes the outcome of one merge, and returns the time for which the aggregator gets no partitions.
+func (r *registry) recordSpeed(address string, isLate bool) (backoff time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.records[address].lastHeartbeat
+	record := r.records[address]
+	if !isLate {
+		record.lateCount = max(record.lateCount-1, 0)
+	} else if record.lateCount = min(record.lateCount+1, maximumLateCount); record.lateCount >= 2 {
+		backoff = initialBackoff << (record.lateCount - 2)
+	}
+	record.backoffEnd = time.Now().Add(backoff)
+	r.records[address] = record
+	return backoff
 }
 
 // listHealth returns the aggregators by address; a healthy one sent a heartbeat within timeout.
@@ -119,14 +134,16 @@ func (r *registry) listHealth(timeout time.Duration) []protocol.AggregatorStatus
 	return list
 }
 
-func (r *registry) listHealthyAddresses(timeout time.Duration) []string {
-	var addresses []string
-	for _, health := range r.listHealth(timeout) {
-		if health.Healthy {
-			addresses = append(addresses, health.Address)
-		}
+// listWorkers returns the addresses of the aggregators that may get work, in ascending order.
+func (r *registry) listWorkers(timeout time.Duration) []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	healthy := slices.DeleteFunc(slices.Sorted(maps.Keys(r.records)), func(address string) bool { return r.records[address].getProblem(timeout) != "" })
+	punctual := slices.DeleteFunc(slices.Clone(healthy), func(address string) bool { return time.Now().Before(r.records[address].backoffEnd) })
+	if len(healthy) > 2 && 2*len(punctual) < len(healthy) { // The cause is common, and the rest could not do the work of so many.
+		return healthy
 	}
-	return addresses
+	return punctual
 }
 
 func (r *registry) listCaches(timeout time.Duration) (caches []Cache) {

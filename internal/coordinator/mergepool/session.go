@@ -2,159 +2,153 @@ package mergepool
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
-	"maps"
+	"fmt"
+	"io"
+	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"sparsemerge/internal/format/digest"
+	"golang.org/x/sync/errgroup"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/shard"
-	"sparsemerge/internal/platform/wait"
 )
 
 const (
-	// prefetchInterval separates prefetch passes, so that a burst of updates forms batches.
-	prefetchInterval = 20 * time.Millisecond
-	// prefetchRetryDelay follows a failed prefetch pass.
-	prefetchRetryDelay = time.Second
+	// localAddress is the address of a session in this process.
+	localAddress = ""
+	// batchInterval lets the updates of an open round form batches, during which a partition's sums stay in cache.
+	batchInterval = 100 * time.Millisecond
 )
 
-// merger holds the sums of one shard, in a Server or in this process.
-type merger interface {
-	mergeBatch(ctx context.Context, payloads [][]byte) error
-	// finishSums returns the output of shard.Accumulator.EncodeSums. It is the last call.
-	finishSums(ctx context.Context) ([]byte, error)
-}
-
-// session is one attempt to merge a shard in one process. It remembers which updates it has merged,
-// so that the final request sends only the rest.
+// session is one attempt of one process to merge some partitions.
 type session struct {
-	// address is empty for a session in this process.
-	address   string
-	payloads  *payloadCache
-	newMerger func(recordProgress func()) merger
+	merge      *merge
+	address    string
+	partitions []int
+	// predecessors are the addresses that had these partitions before.
+	predecessors []string
+	// startTime is the same for the sessions that have divided some work, and whose speeds are compared.
+	startTime time.Time
+	// isFinal selects whole payloads in place of slices.
+	isFinal bool
+	cancel  context.CancelFunc
 
-	lastProgress atomic.Pointer[time.Time]
-	// prefetchList is the newest list of updates, if no prefetch pass has taken it yet.
-	prefetchList atomic.Pointer[[]digest.Digest]
-	prefetching  atomic.Bool
-	finishing    atomic.Bool
-
-	// mutex is held during a pass over the updates and guards the fields below.
-	mutex  sync.Mutex
-	merger merger
-	merged map[digest.Digest]int
+	// The fields below are guarded by merge.mutex.
+	mergedCount int
+	// frameTime is that of the last frame, and progressTime that of the last one that was not a repetition.
+	frameTime, progressTime time.Time
+	// endTime is zero until all sums have arrived, or err is set.
+	endTime    time.Time
+	err        error
+	isReplaced bool
 }
 
-func (s *session) recordProgress() {
-	s.lastProgress.Store(new(time.Now()))
-}
-
-// prefetchUpdates merges updates in the background, with at most one goroutine.
-func (s *session) prefetchUpdates(ctx context.Context, updates []digest.Digest, reportError func(error)) {
-	s.prefetchList.Store(&updates)
-	if s.prefetching.Swap(true) {
-		return
-	}
-	go func() {
-		for {
-			delay := prefetchInterval
-			if err := s.runPrefetchPass(ctx); err != nil && ctx.Err() == nil {
-				reportError(err)
-				delay = prefetchRetryDelay
-			}
-			if !wait.SleepForDuration(ctx, delay) {
-				return
-			}
-			s.prefetching.Store(false)
-			if s.prefetchList.Load() == nil || s.prefetching.Swap(true) {
-				return
-			}
+// runSession returns once the sums of all its partitions have been passed to the merge.
+func (s *session) runSession(ctx context.Context) error {
+	input, inputWriter := io.Pipe()
+	defer input.Close()
+	go func() { _ = inputWriter.CloseWithError(s.writeRequest(ctx, inputWriter)) }()
+	config := s.merge.pool.config
+	if s.address == localAddress {
+		read := config.Worker.ReadSlice
+		if s.isFinal {
+			read = s.merge.pool.readVerifiedUpdate
 		}
-	}()
+		output, outputWriter := io.Pipe()
+		defer output.Close()
+		go func() {
+			_ = outputWriter.CloseWithError(config.Worker.RunSession(ctx, read, input, func() { _ = input.Close() }, func(frame shard.Frame) error {
+				_, err := outputWriter.Write(shard.EncodeFrame(frame))
+				return err
+			}))
+		}()
+		return s.readResponse(output)
+	}
+	response, err := client.SendServerRequest(ctx, config.Client, shard.RouteMerge.GetMethod(), s.address, shard.RouteMerge.FormatPath(), input)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return s.readResponse(response.Body)
 }
 
-func (s *session) runPrefetchPass(ctx context.Context) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if updates := s.prefetchList.Swap(nil); updates != nil && !s.finishing.Load() {
-		return s.mergeUpdates(ctx, *updates)
+// writeRequest sends the job's updates as they are saved, and returns when the round has closed.
+func (s *session) writeRequest(ctx context.Context, output io.Writer) error {
+	m, encoder := s.merge, json.NewEncoder(output)
+	if err := encoder.Encode(shard.Assignment{ParameterCount: m.partitioning.GetParameterCount(), Partitions: s.partitions}); err != nil {
+		return err
 	}
+	var sentDirectory *placement.Directory
+	for sentCount := 0; ; {
+		m.mutex.Lock()
+		batch, directory, isClosed := shard.Batch{Payloads: m.payloads[sentCount:]}, m.directory, m.isClosed()
+		m.mutex.Unlock()
+		if len(batch.Payloads) > 0 {
+			if sentDirectory == nil || !sentDirectory.Equal(directory) {
+				batch.Directory, sentDirectory = &directory, &directory
+			}
+			if err := encoder.Encode(batch); err != nil {
+				return err
+			}
+			sentCount += len(batch.Payloads)
+		}
+		if isClosed {
+			return nil
+		}
+		select {
+		case <-time.After(batchInterval):
+		case <-m.closed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// readResponse decodes the sums on all cores while later ones arrive.
+func (s *session) readResponse(response io.Reader) error {
+	decoders, ctx := errgroup.WithContext(context.Background())
+	decoders.SetLimit(runtime.GOMAXPROCS(0))
+	for awaited := slices.Clone(s.partitions); len(awaited) > 0 && ctx.Err() == nil; {
+		frame, err := shard.ReadFrame(response)
+		if err == nil {
+			awaited, err = s.recordFrame(frame, awaited)
+		}
+		if err != nil {
+			return errors.Join(decoders.Wait(), err)
+		}
+		if frame.Partition >= 0 {
+			decoders.Go(func() error { return s.merge.acceptSums(s, frame) })
+		}
+	}
+	if err := decoders.Wait(); err != nil {
+		return err
+	}
+	_, _ = io.CopyN(io.Discard, response, 1<<10) // At the end of the response, the connection is reusable.
 	return nil
 }
 
-// computeSums returns the encoded sums of exactly updates. It starts again once if the aggregator
-// has lost the session, as it does in a restart.
-func (s *session) computeSums(ctx context.Context, updates []digest.Digest) (encoded []byte, err error) {
-	s.finishing.Store(true)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for range 2 {
-		if err = s.mergeUpdates(ctx, updates); err == nil {
-			encoded, err = s.merger.finishSums(ctx)
+// recordFrame returns the partitions that are still awaited.
+func (s *session) recordFrame(frame shard.Frame, awaited []int) ([]int, error) {
+	s.merge.mutex.Lock()
+	defer s.merge.mutex.Unlock()
+	s.frameTime = time.Now()
+	switch index, isAwaited := slices.BinarySearch(awaited, frame.Partition); {
+	case frame.Partition == shard.FrameFailure:
+		return nil, fmt.Errorf("the session failed: %.500q", frame.Content)
+	case frame.Partition == shard.FrameProgress:
+		if count := int(min(frame.Count, int64(len(s.merge.payloads)))); count > s.mergedCount {
+			s.mergedCount, s.progressTime = count, s.frameTime
 		}
-		s.merger = nil
-		if !errors.Is(err, shard.ErrSessionLost) {
-			break
-		}
+		return awaited, nil
+	case isAwaited && s.merge.isClosed():
+		s.progressTime = s.frameTime
+		return slices.Delete(awaited, index, index+1), nil
+	default:
+		return nil, fmt.Errorf("%w: the sums of partition %d were not requested", codec.ErrMalformed, frame.Partition)
 	}
-	return encoded, err
-}
-
-// mergeUpdates makes the merger hold exactly updates. After an error the next call starts from zero.
-func (s *session) mergeUpdates(ctx context.Context, updates []digest.Digest) error {
-	missing, isSubset := s.listMissingUpdates(updates)
-	if s.merger == nil || !isSubset {
-		s.merger, s.merged, missing = s.newMerger(s.recordProgress), map[digest.Digest]int{}, updates
-	}
-	for len(missing) > 0 {
-		count, err := s.mergeNextBatch(ctx, missing)
-		if err != nil {
-			s.merger = nil
-			return err
-		}
-		for _, update := range missing[:count] {
-			s.merged[update]++
-		}
-		missing = missing[count:]
-	}
-	return nil
-}
-
-// listMissingUpdates returns the updates that are not merged yet, and whether updates includes all merged ones.
-func (s *session) listMissingUpdates(updates []digest.Digest) (missing []digest.Digest, isSubset bool) {
-	unmatched := maps.Clone(s.merged)
-	for _, update := range updates {
-		switch unmatched[update] {
-		case 0:
-			missing = append(missing, update)
-		case 1:
-			delete(unmatched, update)
-		default:
-			unmatched[update]--
-		}
-	}
-	return missing, len(unmatched) == 0
-}
-
-// mergeNextBatch merges a prefix of updates and returns its length.
-func (s *session) mergeNextBatch(ctx context.Context, updates []digest.Digest) (int, error) {
-	var batch [][]byte
-	for group := range slices.Chunk(updates, shard.GroupSize) {
-		if err := ctx.Err(); err != nil {
-			return 0, err
-		}
-		payloads, err := s.payloads.readPayloads(group)
-		if err != nil {
-			return 0, err
-		}
-		if batch = append(batch, payloads...); shard.CountBytes(batch) >= shard.BatchSize || len(batch) == shard.MaximumBatchCount {
-			break
-		}
-	}
-	// The next batch is read into the cache while this one is merged. A failed read is repeated, and reported, on use.
-	go func() { _, _ = s.payloads.readPayloads(updates[len(batch):min(2*len(batch), len(updates))]) }()
-	return len(batch), s.merger.mergeBatch(ctx, batch)
 }

@@ -21,5 +21,5 @@ func init() {
 	if err != nil {
 		log.Fatalf("%s: %v", timeoutVariable, err)
 	}
-	defaultTimeouts.silent, defaultTimeouts.busy = timeout, timeout
+	defaultTimeouts.silence, defaultTimeouts.lag, defaultTimeouts.stall = timeout, timeout, timeout
 }

@@ -45,62 +45,45 @@ type updateFrame struct {
 }
 
 func parseUpdateFrame(p *Partitioning, payload []byte) (updateFrame, error) {
-	rest, err := removeHeader(payload, "update", updateFormatVersion, p)
+	offsets, bodyStart, err := parseUpdateLengths(p, payload, len(payload))
 	if err != nil {
 		return updateFrame{}, err
 	}
+	if !bytes.HasSuffix(payload, make([]byte, updatePaddingSize)) {
+		return updateFrame{}, newMalformedError("update does not end with %d zero bytes", updatePaddingSize)
+	}
+	body := payload[bodyStart:]
+	return updateFrame{tables: body[:offsets[0]], body: body, offsets: offsets}, nil
+}
+
+// parseUpdateLengths returns updateFrame.offsets and the position of updateFrame.body, from a prefix of a payload.
+func parseUpdateLengths(p *Partitioning, prefix []byte, payloadSize int) (offsets []int, bodyStart int, _ error) {
+	rest, err := removeHeader(prefix, "update", updateFormatVersion, p)
+	if err != nil {
+		return nil, 0, err
+	}
 	// The first length is that of the tables; the others are those of the segments.
-	ends := make([]int, p.GetPartitionCount()+1)
+	offsets = make([]int, p.GetPartitionCount()+1)
 	total := 0
-	for part := range ends {
+	for part := range offsets {
 		length, size := binary.Uvarint(rest)
-		if size <= 0 || length > uint64(len(payload)-total) {
-			return updateFrame{}, newMalformedError("length %d of the update is truncated or exceeds the payload size %d", part, len(payload))
+		if size <= 0 || length > uint64(payloadSize-total) {
+			return nil, 0, newMalformedError("length %d of the update is truncated or exceeds the payload size %d", part, payloadSize)
 		}
 		total += int(length)
-		ends[part], rest = total, rest[size:]
+		offsets[part], rest = total, rest[size:]
 	}
-	if len(rest) != total+updatePaddingSize || !bytes.Equal(rest[total:], make([]byte, updatePaddingSize)) {
-		return updateFrame{}, newMalformedError("update has %d bytes after its lengths, expected %d and %d zero bytes", len(rest), total, updatePaddingSize)
+	if bodyStart = len(prefix) - len(rest); payloadSize-bodyStart != total+updatePaddingSize {
+		return nil, 0, newMalformedError("update has %d bytes after its lengths, expected %d and %d zero bytes", payloadSize-bodyStart, total, updatePaddingSize)
 	}
-	return updateFrame{tables: rest[:ends[0]], body: rest, offsets: ends}, nil
+	return offsets, bodyStart, nil
 }
 
-// listParts returns the parts of a payload whose partitions from firstPartition on have the frame's
-// segments, and whose other partitions are empty.
-func (f updateFrame) listParts(p *Partitioning, firstPartition int) [][]byte {
-	segmentCount := len(f.offsets) - 1
-	head := appendHeader(make([]byte, 0, 2*(headerSize+p.GetPartitionCount()+len(f.tables))), updateFormatVersion, p)
-	head = binary.AppendUvarint(head, uint64(len(f.tables)))
-	head = append(head, make([]byte, firstPartition)...)
-	for segment := range segmentCount {
-		head = binary.AppendUvarint(head, uint64(f.offsets[segment+1]-f.offsets[segment]))
+// encodeUpdateLengths is the inverse of parseUpdateLengths.
+func encodeUpdateLengths(p *Partitioning, offsets []int) []byte {
+	output, previous := appendHeader(make([]byte, 0, headerSize+2*len(offsets)), updateFormatVersion, p), 0
+	for _, offset := range offsets {
+		output, previous = binary.AppendUvarint(output, uint64(offset-previous)), offset
 	}
-	head = append(head, make([]byte, p.GetPartitionCount()-firstPartition-segmentCount)...)
-	return [][]byte{append(head, f.tables...), f.body[f.offsets[0]:f.offsets[segmentCount]], make([]byte, updatePaddingSize)}
-}
-
-// SliceUpdate returns parts whose concatenation is the payload that has only the entries of
-// partitions first to end-1 of payload. It refers to their segments without decoding or copying them.
-func SliceUpdate(p *Partitioning, payload []byte, first, end int) ([][]byte, error) {
-	frame, err := parseUpdateFrame(p, payload)
-	if err != nil {
-		return nil, err
-	}
-	frame.offsets = frame.offsets[first : end+1]
-	return frame.listParts(p, first), nil
-}
-
-// CountPartitionEntries returns the number of entries that payload declares in each partition, without decoding them.
-func CountPartitionEntries(p *Partitioning, payload []byte) ([]int, error) {
-	frame, err := parseUpdateFrame(p, payload)
-	if err != nil {
-		return nil, err
-	}
-	counts := make([]int, p.GetPartitionCount())
-	for partition := range counts {
-		count, _ := binary.Uvarint(frame.body[frame.offsets[partition]:frame.offsets[partition+1]]) // 0 for an empty segment
-		counts[partition] = int(min(count, uint64(p.GetPartitionLength(partition))))
-	}
-	return counts, nil
+	return output
 }

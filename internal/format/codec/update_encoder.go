@@ -40,12 +40,13 @@ func EncodeUpdate(p *Partitioning, entries Entries) ([]byte, error) {
 		buildEncodingTable(&encoder.gapTables[context], gapFrequencies)
 		buildEncodingTable(&encoder.magnitudeTables[context], magnitudeFrequencies)
 	}
-	frame := updateFrame{tables: tableWriter.finishBytes(), body: make([]byte, 0, 2*len(entries.Levels)), offsets: []int{0}}
+	body := append(make([]byte, 0, 2*len(entries.Levels)), tableWriter.finishBytes()...)
+	offsets := []int{len(body)}
 	for _, partition := range partitions {
-		frame.body = encoder.appendSegment(frame.body, partition)
-		frame.offsets = append(frame.offsets, len(frame.body))
+		body = encoder.appendSegment(body, partition)
+		offsets = append(offsets, len(body))
 	}
-	return slices.Concat(frame.listParts(p, 0)...), nil
+	return slices.Concat(encodeUpdateLengths(p, offsets), body, make([]byte, updatePaddingSize)), nil
 }
 
 func validateEntries(p *Partitioning, entries Entries) error {

@@ -1,6 +1,8 @@
 package codec_test
 
 import (
+	"bytes"
+	"io"
 	"math"
 	"slices"
 	"testing"
@@ -80,11 +82,21 @@ func TestUpdateSlicesAddUpToTheUpdate(t *testing.T) {
 		payload := encodeUpdate(t, p, entries)
 		expected, err := codec.InspectUpdate(p, payload)
 		require.NoError(t, err)
-		boundary := rapid.IntRange(0, p.GetPartitionCount()).Draw(t, "boundary")
-		for _, bounds := range [][2]int{{0, boundary}, {boundary, p.GetPartitionCount()}} {
-			slice, err := codec.SliceUpdate(p, payload, bounds[0], bounds[1])
+		file, err := codec.OpenUpdateFile(p, io.NewSectionReader(bytes.NewReader(payload), 0, int64(len(payload))))
+		require.NoError(t, err)
+		counts, err := file.CountEntries()
+		require.NoError(t, err)
+		var halves [2][]int
+		var expectedCounts [2]int
+		for partition, count := range counts {
+			half := rapid.IntRange(0, 1).Draw(t, "half")
+			halves[half], expectedCounts[half] = append(halves[half], partition), expectedCounts[half]+count
+		}
+		for half, partitions := range halves {
+			slice, err := file.ReadSlice(partitions)
 			require.NoError(t, err)
-			summary, err := codec.InspectUpdate(p, slices.Concat(slice...))
+			summary, err := codec.InspectUpdate(p, slice)
+			require.Equal(t, expectedCounts[half], summary.EntryCount)
 			require.NoError(t, err)
 			expected.EntryCount -= summary.EntryCount
 			expected.Checksum -= summary.Checksum
@@ -122,7 +134,10 @@ func checkUpdateDecoders(t require.TestingT, p *codec.Partitioning, payload []by
 		require.ErrorIs(t, err, codec.ErrMalformed)
 		_, err = codec.DecodeUpdate(p, payload)
 		require.ErrorIs(t, err, codec.ErrMalformed)
-		_, _ = codec.SliceUpdate(p, payload, 0, 1) // It must not panic; it does not validate segments.
+		if file, err := codec.OpenUpdateFile(p, io.NewSectionReader(bytes.NewReader(payload), 0, int64(len(payload)))); err == nil {
+			_, err = file.ReadSlice([]int{0, 2}) // It does not validate segments.
+			require.NoError(t, err)
+		}
 		return
 	}
 	encodeUpdate(t, p, requireConsistentDecoders(t, p, payload))

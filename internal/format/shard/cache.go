@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// RouteHeartbeat, on a coordinator, takes a Heartbeat and returns a HeartbeatReply.
+	// RouteHeartbeat is served by a coordinator. It takes a Heartbeat and returns a HeartbeatReply.
 	RouteHeartbeat protocol.Route = "POST /v1/aggregation/heartbeats"
-	// RouteGrant, on a coordinator, takes a GrantRequest. It returns the blob's ChunkIndex if the member may download it.
+	// RouteGrant is served by a coordinator. It takes a GrantRequest. It returns the blob's ChunkIndex if the member may download it.
 	RouteGrant protocol.Route = "POST /v1/aggregation/grants"
 	// RouteChunk returns one chunk of a blob to an aggregator. A coordinator reads it, and an aggregator asks a coordinator.
 	RouteChunk protocol.Route = "GET /v1/aggregation/chunks/{digest}/{index}"

@@ -92,7 +92,7 @@ func (s scenario) runRounds(t *testing.T, seed uint64, decay float32) outcome {
 		for len(quorum) < len(roster) && len(slices.DeleteFunc(slices.Clone(quorum), state.IsWeightLimited)) < minimumUpdates {
 			quorum = roster[:len(quorum)+1]
 		}
-		var updates []screening.Update
+		var updates []testUpdate
 		for _, member := range quorum {
 			lastSavedRounds[member], savedCounts[member] = round, savedCounts[member]+1
 			weight, residual := uint32(fullWeight), residuals[member]
@@ -104,9 +104,9 @@ func (s scenario) runRounds(t *testing.T, seed uint64, decay float32) outcome {
 				shared[index].merged += float64(residual[index]-remainder) * float64(weight) / float64(fullWeight*len(quorum))
 				residuals[member][index] *= decay
 			}
-			updates = append(updates, screening.Update{Member: member, SavedCount: savedCounts[member], ReadPayload: func() ([]byte, error) { return payload, nil }})
+			updates = append(updates, testUpdate{screening.Update{Member: member, SavedCount: savedCounts[member]}, payload})
 		}
-		scores, err := scorer.ScoreRound(state, updates, len(slices.DeleteFunc(roster, state.IsWeightLimited)))
+		scores, err := scoreRound(scorer, p, state, updates, len(slices.DeleteFunc(roster, state.IsWeightLimited)))
 		require.NoError(t, err)
 		state = screening.AccumulateEvidence(state, scores)
 		for member := range state.EvidenceSums {
@@ -116,6 +116,35 @@ func (s scenario) runRounds(t *testing.T, seed uint64, decay float32) outcome {
 		}
 	}
 	return result
+}
+
+type testUpdate struct {
+	screening.Update
+	payload []byte
+}
+
+// scoreRound measures the updates in this goroutine.
+func scoreRound(scorer *screening.Scorer, p *codec.Partitioning, state screening.State, updates []testUpdate, memberCount int) (_ []screening.Score, err error) {
+	members, parsed := make([]screening.Update, len(updates)), make([]*codec.Update, len(updates))
+	for index, update := range updates {
+		members[index] = update.Update
+		if parsed[index], err = codec.ParseUpdate(p, update.payload); err != nil {
+			return nil, err
+		}
+	}
+	return scorer.ScoreRound(state, members, memberCount, func(sample screening.Sample, candidates []int) (screening.Report, error) {
+		references, indices, err := screening.SelectReferences(p, sample, len(candidates), func(start, end int) (batch []*codec.Update, _ error) {
+			for _, index := range candidates[start:end] {
+				batch = append(batch, parsed[index])
+			}
+			return batch, nil
+		})
+		report := screening.Report{References: indices, Measurements: make([]screening.Measurement, len(updates))}
+		for index := 0; err == nil && index < len(parsed); index++ {
+			report.Measurements[index], err = references.MeasureUpdate(parsed[index])
+		}
+		return report, err
+	})
 }
 
 // buildPayload subtracts an update from residual. Its plan is that of a run whose deltas have the variance 1.

@@ -1,8 +1,9 @@
 // Package screening finds members whose updates stay inside the bounds but oppose those of most other members, or
 // repeat themselves.
 //
-// It never changes a merge: its only result is a lower weight in later rounds. Only the leader
-// scores updates, after publication, and the results are replicated. docs/screening.md lists what it does and does not stop.
+// It never changes a merge: its only result is a lower weight in later rounds. After publication, any server
+// measures the updates, the leader scores the measurements, and the results are replicated.
+// docs/screening.md lists what it does and does not stop.
 package screening
 
 import (
@@ -22,8 +23,6 @@ const (
 	sampleLength = 1 << 21
 	// sampleRoundCount is the number of rounds after which another sample is drawn, before members can infer its position.
 	sampleRoundCount = 64
-	// referenceLimit is the number of randomly chosen updates with which each update is compared.
-	referenceLimit = 64
 	// minimumPeerCount is the number of other members that an agreement covers, if the run has that many. A minority
 	// can be most of a small round, so earlier rounds supply the missing comparisons.
 	minimumPeerCount = 8
@@ -41,9 +40,22 @@ type Update struct {
 	Member uint32
 	// SavedCount is the number of the member's saved updates in the run, including this one.
 	SavedCount int
-	// ReadPayload returns the codec payload. It is called once.
-	ReadPayload func() ([]byte, error)
 }
+
+// Report has the results of SelectReferences, and of References.MeasureUpdate for some updates.
+type Report struct {
+	References   []int
+	Measurements []Measurement
+}
+
+// HasShape reports whether a Scorer can use a report from another process.
+func (r Report) HasShape(candidateCount, updateCount int) bool {
+	return len(r.Measurements) == updateCount && len(r.References) <= referenceLimit &&
+		!slices.ContainsFunc(r.References, func(index int) bool { return index < 0 || index >= candidateCount })
+}
+
+// MeasureFunc returns the Report for all updates of a round. candidates are indices of updates, and Report.References of candidates.
+type MeasureFunc func(sample Sample, candidates []int) (Report, error)
 
 // Score describes the signs of one update. It depends on nothing that the member reports.
 type Score struct {
@@ -66,12 +78,11 @@ func (s Score) FormatReason() string {
 
 // Scorer compares the updates of one run. Its history is not replicated: a new leader rebuilds it within a few rounds.
 type Scorer struct {
-	partitioning                 *codec.Partitioning
-	random                       *rand.Rand
-	roundCount                   int
-	firstPartition, endPartition int
-	hashSeed                     uint64
-	histories                    map[uint32]*memberHistory
+	partitioning *codec.Partitioning
+	random       *rand.Rand
+	roundCount   int
+	sample       Sample
+	histories    map[uint32]*memberHistory
 	// state is that of the round that is being scored.
 	state State
 }
@@ -80,7 +91,7 @@ type Scorer struct {
 type memberHistory struct {
 	// zScores is keyed by the other member, and sketches by partition.
 	zScores  map[uint32]float64
-	sketches map[int]*signSketch
+	sketches map[int]*SignSketch
 	// medianZScore has the standard error samplingError if all signs are random.
 	medianZScore, samplingError, meanZScore float64
 	// cosine is that of the last update that had a previous one in its partitions, or NaN. Without the earlier values,
@@ -95,13 +106,13 @@ func NewScorer(partitioning *codec.Partitioning, random *rand.Rand) *Scorer {
 
 // ScoreRound scores the updates that have an entry in the sample. The members that state limits are scored, but nobody is
 // compared with them, so that they cover no accomplice. memberCount is the number of the roster's other members.
-func (s *Scorer) ScoreRound(state State, updates []Update, memberCount int) ([]Score, error) {
+func (s *Scorer) ScoreRound(state State, updates []Update, memberCount int, measure MeasureFunc) ([]Score, error) {
 	if s.roundCount%sampleRoundCount == 0 {
 		s.drawSample()
 	}
 	s.state = state
 	s.roundCount++
-	scores, err := s.compareUpdates(updates, min(minimumPeerCount, memberCount-1))
+	scores, err := s.compareUpdates(updates, min(minimumPeerCount, memberCount-1), measure)
 	if err != nil {
 		return nil, err
 	}
@@ -129,65 +140,55 @@ func (s *Scorer) ScoreRound(state State, updates []Update, memberCount int) ([]S
 func (s *Scorer) drawSample() {
 	p := s.partitioning
 	partitionCount := min(max(1, sampleLength/max(1, p.GetPartitionLength(0))), p.GetPartitionCount())
-	s.firstPartition = s.random.IntN(p.GetPartitionCount() - partitionCount + 1)
-	s.endPartition, s.hashSeed = s.firstPartition+partitionCount, s.random.Uint64()
+	first := s.random.IntN(p.GetPartitionCount() - partitionCount + 1)
+	s.sample = Sample{HashSeed: s.random.Uint64()}
+	for offset := range partitionCount {
+		s.sample.Partitions = append(s.sample.Partitions, first+offset)
+	}
 	s.histories = map[uint32]*memberHistory{}
 }
 
 // compareUpdates adds the updates to their members' histories, and returns scores with the raw cosine as Repetition.
-func (s *Scorer) compareUpdates(updates []Update, peerCount int) (scores []Score, _ error) {
-	p := s.partitioning
-	layout := bitmapLayout{stripeEnds: make([]int, (p.GetParameterCount()+codec.StripeLength-1)/codec.StripeLength)}
-	references := map[uint32]signBitmap{}
-	// The limited members come last, when the references are complete.
-	var unlimited, limited []Update
-	for _, index := range s.random.Perm(len(updates)) {
-		if s.state.IsWeightLimited(updates[index].Member) {
-			limited = append(limited, updates[index])
-		} else {
-			unlimited = append(unlimited, updates[index])
-		}
+func (s *Scorer) compareUpdates(updates []Update, peerCount int, measure MeasureFunc) (scores []Score, _ error) {
+	candidates := slices.DeleteFunc(s.random.Perm(len(updates)), func(index int) bool { return s.state.IsWeightLimited(updates[index].Member) })
+	report, err := measure(s.sample, candidates)
+	if err != nil {
+		return nil, err
 	}
-	for _, update := range slices.Concat(unlimited, limited) {
-		sample, err := readSample(p, update, s.firstPartition, s.endPartition)
-		if err != nil {
-			return nil, fmt.Errorf("read the update of member %d: %w", update.Member, err)
-		}
-		if len(sample.Indices) == 0 {
+	var references []uint32
+	for _, index := range report.References {
+		references = append(references, updates[candidates[index]].Member)
+	}
+	for index, update := range updates {
+		measurement := &report.Measurements[index]
+		if len(measurement.Sketches) == 0 {
 			continue
 		}
 		if s.histories[update.Member] == nil {
-			s.histories[update.Member] = &memberHistory{zScores: map[uint32]float64{}, sketches: map[int]*signSketch{}, cosine: math.NaN()}
+			s.histories[update.Member] = &memberHistory{zScores: map[uint32]float64{}, sketches: map[int]*SignSketch{}, cosine: math.NaN()}
 		}
-		history, sketches := s.histories[update.Member], buildSketches(p, sample, s.hashSeed)
-		cosine := computeCosine(sketches, history.sketches)
+		history := s.histories[update.Member]
+		cosine := computeCosine(measurement.Sketches, history.sketches)
 		if !math.IsNaN(cosine) {
 			history.cosine = cosine
 		}
 		scores = append(scores, Score{Member: update.Member, SavedCount: update.SavedCount, Repetition: cosine})
-		maps.Copy(history.sketches, sketches)
-		if signs := layout.buildBitmap(sample); len(references) < referenceLimit && !s.state.IsWeightLimited(update.Member) {
-			references[update.Member] = signs
-		} else {
-			s.compareWithPeers(update.Member, signs, references, peerCount)
-		}
-	}
-	for member, signs := range references {
-		s.compareWithPeers(member, signs, references, peerCount)
+		maps.Copy(history.sketches, measurement.Sketches)
+		s.compareWithPeers(update.Member, measurement, references, peerCount)
 	}
 	return scores, nil
 }
 
 // compareWithPeers sets the member's medianZScore, which is negative only if it opposes most of at least peerCount others.
-func (s *Scorer) compareWithPeers(member uint32, signs signBitmap, references map[uint32]signBitmap, peerCount int) {
+func (s *Scorer) compareWithPeers(member uint32, measurement *Measurement, references []uint32, peerCount int) {
 	history := s.histories[member]
 	if len(history.zScores) > minimumPeerCount {
 		clear(history.zScores)
 	}
 	maps.DeleteFunc(history.zScores, func(peer uint32, _ float64) bool { return s.state.IsWeightLimited(peer) })
-	for peer, reference := range references {
+	for index, peer := range references {
 		if peer != member {
-			history.zScores[peer] = signs.computeZScore(reference)
+			history.zScores[peer] = measurement.ZScores[index]
 		}
 	}
 	zScores := slices.Collect(maps.Values(history.zScores))
@@ -212,17 +213,4 @@ func (s *Scorer) computeMemberMedian(getValue func(*memberHistory) float64) floa
 		}
 	}
 	return statistics.ComputeMedian(slices.DeleteFunc(values, math.IsNaN))
-}
-
-// readSample returns the entries of update in partitions first to end-1.
-func readSample(p *codec.Partitioning, update Update, first, end int) (codec.Entries, error) {
-	payload, err := update.ReadPayload()
-	if err != nil {
-		return codec.Entries{}, err
-	}
-	parts, err := codec.SliceUpdate(p, payload, first, end)
-	if err != nil {
-		return codec.Entries{}, err
-	}
-	return codec.DecodeUpdate(p, slices.Concat(parts...))
 }

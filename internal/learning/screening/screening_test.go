@@ -1,7 +1,6 @@
 package screening_test
 
 import (
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -114,24 +113,24 @@ func TestMemberRecoversWithin50RoundsOfALongAttack(t *testing.T) {
 }
 
 // createUpdate returns an update with the given level at the first 400 indices of stripe, negated at the first negatedCount.
-func createUpdate(t *testing.T, p *codec.Partitioning, member uint32, stripe int, level int32, negatedCount int) screening.Update {
+func createUpdate(t *testing.T, p *codec.Partitioning, member uint32, stripe int, level int32, negatedCount int) testUpdate {
 	entries := codec.Entries{Levels: append(slices.Repeat([]int32{-level}, negatedCount), slices.Repeat([]int32{level}, 400-negatedCount)...)}
 	for index := range entries.Levels {
 		entries.Indices = append(entries.Indices, uint32(stripe*codec.StripeLength+index))
 	}
 	payload, err := codec.EncodeUpdate(p, entries)
 	require.NoError(t, err)
-	return screening.Update{Member: member, SavedCount: 1, ReadPayload: func() ([]byte, error) { return payload, nil }}
+	return testUpdate{screening.Update{Member: member, SavedCount: 1}, payload}
 }
 
 func TestAgreementDependsOnlyOnSignsAndOnMostOtherUpdates(t *testing.T) {
 	p, err := codec.NewPartitioning(parameterCount)
 	require.NoError(t, err)
-	var updates []screening.Update
+	var updates []testUpdate
 	for member, level := range []int32{-30, 1, 2, 3, 1} {
 		updates = append(updates, createUpdate(t, p, uint32(member), 0, level, 0))
 	}
-	scores, err := screening.NewScorer(p, rand.New(rand.NewPCG(5, 6))).ScoreRound(screening.State{}, updates, len(updates))
+	scores, err := scoreRound(screening.NewScorer(p, rand.New(rand.NewPCG(5, 6))), p, screening.State{}, updates, len(updates))
 	require.NoError(t, err)
 	const agreement = 20 / (1.25 / 2) // The z-score of 400 equal signs, over the standard error of a median of 4.
 	expected := []screening.Score{{Member: 0, SavedCount: 1, Agreement: -agreement, MedianAgreement: agreement}}
@@ -147,7 +146,7 @@ func TestRepetitionIsMeasuredWhileTheOtherMembersSendNewPartitions(t *testing.T)
 	scorer := screening.NewScorer(p, rand.New(rand.NewPCG(5, 6)))
 	var repetitions []float64
 	for _, other := range []struct{ stripe, negatedCount int }{{0, 0}, {0, 400}, {1, 0}} {
-		scores, err := scorer.ScoreRound(screening.State{}, []screening.Update{
+		scores, err := scoreRound(scorer, p, screening.State{}, []testUpdate{
 			createUpdate(t, p, 0, 0, 1, 0), createUpdate(t, p, 1, other.stripe, 1, other.negatedCount), createUpdate(t, p, 2, other.stripe, 1, other.negatedCount),
 		}, 3)
 		require.NoError(t, err)
@@ -161,7 +160,7 @@ func TestSampleChangesEvery64Rounds(t *testing.T) {
 	t.Parallel()
 	p, err := codec.NewPartitioning(8 << 20)
 	require.NoError(t, err)
-	var updates []screening.Update
+	var updates []testUpdate
 	for stripe := range p.GetPartitionCount() {
 		updates = append(updates, createUpdate(t, p, uint32(stripe), stripe, 1, 0))
 	}
@@ -169,7 +168,7 @@ func TestSampleChangesEvery64Rounds(t *testing.T) {
 	var previous map[uint32]bool
 	var changeRounds []int
 	for round := 1; round <= 130; round++ {
-		scores, err := scorer.ScoreRound(screening.State{}, updates, len(updates))
+		scores, err := scoreRound(scorer, p, screening.State{}, updates, len(updates))
 		require.NoError(t, err)
 		require.InEpsilon(t, len(updates)/4, len(scores), 0.25)
 		members := map[uint32]bool{}
@@ -183,34 +182,26 @@ func TestSampleChangesEvery64Rounds(t *testing.T) {
 	require.Equal(t, []int{1, 65, 129}, changeRounds)
 }
 
-func TestUnreadableUpdateNamesItsMember(t *testing.T) {
-	p, err := codec.NewPartitioning(parameterCount)
-	require.NoError(t, err)
-	update := screening.Update{Member: 2, ReadPayload: func() ([]byte, error) { return nil, errors.New("blob is missing") }}
-	_, err = screening.NewScorer(p, rand.New(rand.NewPCG(5, 6))).ScoreRound(screening.State{}, []screening.Update{update}, 5)
-	require.ErrorContains(t, err, "member 2: blob is missing")
-}
-
 func BenchmarkScoreRoundOf240Updates(b *testing.B) {
 	p, err := codec.NewPartitioning(40_000_000)
 	require.NoError(b, err)
 	random := rand.New(rand.NewPCG(7, 8))
 	var entries codec.Entries
 	for index := range p.GetParameterCount() {
-		if p.GetStripePartition(index/codec.StripeLength)%4 == 0 && random.IntN(4) == 0 {
+		if p.GetStripePartition(index/codec.StripeLength)%4 == 0 && random.IntN(25) == 0 {
 			entries.Indices, entries.Levels = append(entries.Indices, uint32(index)), append(entries.Levels, 2*random.Int32N(2)-1)
 		}
 	}
 	payload, err := codec.EncodeUpdate(p, entries)
 	require.NoError(b, err)
-	var updates []screening.Update
+	var updates []testUpdate
 	for member := range uint32(240) {
-		updates = append(updates, screening.Update{Member: member, ReadPayload: func() ([]byte, error) { return payload, nil }})
+		updates = append(updates, testUpdate{screening.Update{Member: member}, payload})
 	}
 	scorer := screening.NewScorer(p, random)
 	b.ReportAllocs()
 	for b.Loop() {
-		_, err := scorer.ScoreRound(screening.State{}, updates, 400)
+		_, err := scoreRound(scorer, p, screening.State{}, updates, 400)
 		require.NoError(b, err)
 	}
 }

@@ -3,26 +3,21 @@ package faults
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
-	"io"
 	"log/slog"
 	"net/http"
-	"slices"
-	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/aggregator"
 	"sparsemerge/internal/client"
-	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/platform/httpserver"
 	"sparsemerge/internal/platform/identity"
 )
 
-// ServeWrongSums kills an aggregator and, with its address and credentials, serves one that omits an update from each
-// batch. Its sums are well-formed and wrong. answered closes when it has returned sums; heal restarts the real process.
+// ServeWrongSums kills an aggregator and, with its address and credentials, serves one that reports one partition of
+// each session as empty. Its sums are well-formed and wrong. answered closes when it has returned sums; heal restarts the real process.
 func (b *Testbed) ServeWrongSums(target *Target) (answered <-chan struct{}, heal func() error, err error) {
 	credentials, err := identity.LoadCredentials(target.Node.Directory)
 	if err != nil {
@@ -31,17 +26,12 @@ func (b *Testbed) ServeWrongSums(target *Target) (answered <-chan struct{}, heal
 	restart, logger := KillTargets(target), slog.New(slog.DiscardHandler)
 	httpClient := client.NewHTTPClient(credentials.GetClientTLS(), client.TransportOptions{DialContext: b.Network.GetDialer(target.Name)})
 	server := aggregator.NewServer(aggregator.ServerConfig{
-		Address: target.Node.Address, Coordinators: b.Cluster.Operator.Client.GetCoordinators(), Client: httpClient, PeerClient: httpClient, Logger: logger,
+		Address: target.Node.Address, Coordinators: b.Cluster.Operator.Client.GetCoordinators(), Client: httpClient, PeerClient: httpClient,
+		HasLease: func() bool { return true }, Logger: logger,
 	})
 	answeredContext, reportAnswer := context.WithCancel(context.Background())
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == shard.SumsPath {
-			defer reportAnswer()
-		} else if err := omitFirstUpdate(request); err != nil {
-			http.Error(writer, err.Error(), http.StatusBadRequest)
-			return
-		}
-		server.NewHandler().ServeHTTP(writer, request)
+		server.NewHandler().ServeHTTP(&partitionDropper{ResponseWriter: writer, reportAnswer: reportAnswer}, request)
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var group errgroup.Group
@@ -57,16 +47,22 @@ func (b *Testbed) ServeWrongSums(target *Target) (answered <-chan struct{}, heal
 	}, nil
 }
 
-// omitFirstUpdate replaces the first frame of a request to shard.UpdatesPath with an empty update.
-func omitFirstUpdate(request *http.Request) error {
-	parameterCount, parseError := strconv.Atoi(request.URL.Query().Get("parameters"))
-	body, readError := io.ReadAll(request.Body)
-	partitioning, err := codec.NewPartitioning(parameterCount)
-	if err := errors.Join(parseError, readError, err); err != nil || len(body) == 0 {
-		return err
+// partitionDropper empties the first frame of a response to shard.RouteMerge that has sums.
+type partitionDropper struct {
+	http.ResponseWriter
+	reportAnswer func()
+	hasDropped   bool
+}
+
+func (d *partitionDropper) Unwrap() http.ResponseWriter { return d.ResponseWriter }
+
+func (d *partitionDropper) Write(content []byte) (int, error) {
+	frame, err := shard.ReadFrame(bytes.NewReader(content))
+	if err != nil || d.hasDropped || frame.Partition < 0 || len(frame.Content) == 0 {
+		return d.ResponseWriter.Write(content)
 	}
-	empty, err := codec.EncodeUpdate(partitioning, codec.Entries{})
-	body = slices.Concat(shard.AppendFrame(nil, empty), body[shard.FrameLengthSize+binary.LittleEndian.Uint32(body):])
-	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
-	return err
+	defer d.reportAnswer()
+	d.hasDropped, frame.Content = true, nil
+	_, err = d.ResponseWriter.Write(shard.EncodeFrame(frame))
+	return len(content), err
 }

@@ -1,0 +1,49 @@
+package mergepool
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyAnOutlierOrAStalledSessionIsLate(t *testing.T) {
+	// Each duration is the time since the last frame, the last progress, and the save of the oldest update that is not merged.
+	type ages struct{ frame, progress, save time.Duration }
+	const second, millisecond = time.Second, time.Millisecond
+	punctual := ages{10 * millisecond, 10 * millisecond, 100 * millisecond}
+	for name, testCase := range map[string]struct {
+		subject ages
+		others  []ages
+		isLate  bool
+	}{
+		"silent":                 {ages{650 * millisecond, 650 * millisecond, 0}, []ages{punctual, punctual}, true},
+		"briefly silent":         {ages{550 * millisecond, 550 * millisecond, 0}, []ages{punctual, punctual}, false},
+		"silent alone":           {ages{650 * millisecond, 650 * millisecond, 0}, nil, true},
+		"silent with its region": {ages{650 * millisecond, 0, 0}, []ages{{frame: second}, {frame: second}, punctual, punctual}, true},
+		"all silent":             {ages{2 * second, 2 * second, 2 * second}, []ages{{2 * second, 2 * second, 2 * second}}, false},
+		"slow":                   {ages{0, 0, 1250 * millisecond}, []ages{punctual, punctual}, true},
+		"all slow":               {ages{0, 0, 20 * second}, []ages{{0, 0, 15 * second}, {0, 0, 18 * second}}, false},
+		"all stalled":            {ages{0, 3100 * millisecond, 4 * second}, []ages{{0, 4 * second, 4 * second}}, true},
+		"idle":                   {ages{0, time.Minute, 0}, []ages{{0, time.Minute, 0}}, false},
+	} {
+		now := time.Now()
+		m := &merge{pool: NewPool(PoolConfig{})}
+		for index, ages := range append([]ages{testCase.subject}, testCase.others...) {
+			m.saveTimes = append(m.saveTimes, now.Add(-ages.save))
+			m.sessions = append(m.sessions, &session{
+				merge: m, address: "aggregator:1", startTime: now.Add(-time.Hour), mergedCount: index, frameTime: now.Add(-ages.frame), progressTime: now.Add(-ages.progress),
+			})
+		}
+		require.Equal(t, testCase.isLate, m.sessions[0].isLate(now, 1), name)
+	}
+}
+
+func TestBackoffDoublesAndOnePunctualMergeDoesNotResetIt(t *testing.T) {
+	registry := &NewPool(PoolConfig{}).registry
+	var backoffs []float64
+	for _, isLate := range []bool{true, true, true, true, false, true, true, true, true} {
+		backoffs = append(backoffs, registry.recordSpeed("aggregator:1", isLate).Seconds())
+	}
+	require.Equal(t, []float64{0, 15, 30, 60, 0, 60, 120, 240, 240}, backoffs)
+}

@@ -1,0 +1,78 @@
+package mergepool
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/learning/screening"
+	"sparsemerge/internal/merging"
+)
+
+// measureTimeout ends the wait for aggregators that do not answer.
+const measureTimeout = 10 * time.Second
+
+// MeasureUpdates returns the report of request, whose lists may have any length. Each group of updates is measured by two
+// aggregators, so that one cannot get a member limited or cleared. This process measures a group for which two do not agree.
+func (p *Pool) MeasureUpdates(ctx context.Context, request merging.MeasureRequest) (screening.Report, error) {
+	request.Candidates = request.Candidates[:min(len(request.Candidates), merging.MaximumMeasureCount)]
+	addresses := p.registry.listWorkers(p.timeouts.liveness)
+	rand.Shuffle(len(addresses), func(left, right int) { addresses[left], addresses[right] = addresses[right], addresses[left] })
+	groups := slices.Collect(slices.Chunk(request.Updates, merging.MaximumMeasureCount))
+	reports := make([]screening.Report, len(groups))
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(max(1, len(addresses)/2))
+	for index, updates := range groups {
+		part := request
+		part.Updates = updates
+		tasks.Go(func() (err error) {
+			if len(addresses) >= 2 {
+				if reports[index], err = p.measureTwice(ctx, rotateList(addresses, 2*index), part); err == nil || ctx.Err() != nil {
+					return err
+				}
+				p.config.Logger.Warn("the leader measures updates for the screening itself", "error", err)
+			}
+			reports[index], err = p.config.Worker.MeasureUpdates(ctx, part)
+			return err
+		})
+	}
+	if err := tasks.Wait(); err != nil {
+		return screening.Report{}, err
+	}
+	var total screening.Report
+	for _, report := range reports { // All have the same references.
+		total.References, total.Measurements = report.References, append(total.Measurements, report.Measurements...)
+	}
+	return total, nil
+}
+
+// measureTwice asks the addresses at even and at odd indices for one report each.
+func (p *Pool) measureTwice(ctx context.Context, addresses []string, request merging.MeasureRequest) (screening.Report, error) {
+	ctx, cancel := context.WithTimeout(ctx, measureTimeout)
+	defer cancel()
+	var halves [2][]string
+	for index, address := range addresses {
+		halves[index%2] = append(halves[index%2], address)
+	}
+	var reports [2]screening.Report
+	group, ctx := errgroup.WithContext(ctx)
+	for index, half := range halves {
+		group.Go(func() (err error) {
+			reports[index], err = client.FetchHedged(ctx, &p.measureHedger, half[:min(len(half), 2)], func(ctx context.Context, address string) (screening.Report, error) {
+				return merging.RequestMeasurements(ctx, p.config.Client, address, request)
+			})
+			return err
+		})
+	}
+	err := group.Wait()
+	if err == nil && !reflect.DeepEqual(reports[0], reports[1]) {
+		err = errors.New("two aggregators have returned different measurements")
+	}
+	return reports[0], err
+}

@@ -1,0 +1,58 @@
+package mergepool
+
+import (
+	"bytes"
+	"encoding/gob"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/learning/screening"
+	"sparsemerge/internal/merging"
+)
+
+func rewriteReport(rewrite func(*screening.Report)) interceptor {
+	return func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		recorder, report, content := httptest.NewRecorder(), new(screening.Report), new(bytes.Buffer)
+		if next.ServeHTTP(recorder, request); gob.NewDecoder(recorder.Body).Decode(report) == nil {
+			rewrite(report)
+			_ = gob.NewEncoder(content).Encode(report)
+		}
+		writer.Header().Set("Content-Length", strconv.Itoa(content.Len()))
+		_, _ = content.WriteTo(writer)
+	}
+}
+
+func TestNoAggregatorCanChangeAMeasurement(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		intercept      interceptor
+		involvesLeader bool
+	}{
+		"honest":      {passRequest, false},
+		"paused":      {blockRequest, false},
+		"wrong shape": {rewriteReport(func(report *screening.Report) { report.References[0] = 1000 }), false},
+		"wrong score": {rewriteReport(func(report *screening.Report) { report.Measurements[0].ZScores[1] = -100 }), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := newTestCluster(t)
+			cluster.startAggregators(4)[0].interceptRequests(testCase.intercept)
+			job := cluster.createJob("a", merging.MaximumMeasureCount+3)
+			request := merging.MeasureRequest{
+				ParameterCount: testParameterCount, Sample: screening.Sample{Partitions: []int{3, 4, 5}, HashSeed: 1}, Directory: job.Directory, Candidates: job.Payloads[2:6], Updates: job.Payloads,
+			}
+			expected, err := cluster.pool.config.Worker.MeasureUpdates(t.Context(), request)
+			require.NoError(t, err)
+			require.Greater(t, expected.Measurements[2].ZScores[0], 5.0, "an update agrees with itself")
+			if !testCase.involvesLeader {
+				cluster.pool.config.Worker = nil
+			}
+			actual, err := cluster.pool.MeasureUpdates(t.Context(), request)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		})
+	}
+}
