@@ -35,25 +35,9 @@ All routes need the query parameters `from` and `to`, and the certificate of coo
 This turns one [recovery rule](../docs/replication.md#old-and-empty-disks) off. Of 300 schedules, 126 then lose data without `recovery` (plain Raft), 108 without `target` (step 4),
 47 without `self-exclusion` (one answer fewer) and 19 without `log-states` (empty disks count).
 
-## Aggregator failures
+## Aggregators
 
-- An aggregator without a heartbeat for 3 s gets no partitions. A restarted one gets the updates again.
-- A range is also merged by another aggregator, and then by the leader, after a failed request, 0.6 s of silence, 1.5 s without
-  progress, or 1.5 s plus three times the fastest range's time. The first result wins.
-- An aggregator with wrong sums is excluded for an hour or until it restarts, and `status` says so.
-
-## Merge routes
-
-Only servers use these, for the [merge](../docs/architecture.md#merge).
-
-| Route | Request | Response |
-| --- | --- | --- |
-| `POST /v1/aggregation/heartbeats` (coordinator) | `{"address", "instance"}` | `{"coordinators"}` |
-| `POST /v1/merge/updates` (aggregator) | up to 64 payloads, each behind its uint32 size | empty |
-| `POST /v1/merge/sums` (aggregator) | empty | the entry count (uint64), then for each partition a uint32 size and the fields of a block from `tables` on. With the query `omit_empty`, a partition without entries has size 0. |
-
-Both merge routes take the query `session`, `parameters`, `first` and `end` (the partitions `first` to `end - 1`), and
-`updates`, the number of updates that the session must hold already. 0 starts a session; a mismatch gets status 409.
+[merge-from-stores.md](merge-from-stores.md) has their failures and routes.
 
 ## Codec stages
 
