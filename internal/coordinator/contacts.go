@@ -21,8 +21,8 @@ const (
 	absenceDelay = 3 * time.Second
 	// presenceTimeout bounds the delay of a returning member's view.
 	presenceTimeout = time.Second
-	// unreportedLeadTime applies to a client that reports none.
-	unreportedLeadTime = time.Second
+	// unreportedLeadTime gives a client that reports none a timeout of 1 s.
+	unreportedLeadTime = 2 * time.Second / 3
 	// leadTimeTolerance is the relative change of the lead times that needs no log entry.
 	leadTimeTolerance = 0.1
 )

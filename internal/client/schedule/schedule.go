@@ -28,19 +28,20 @@ const (
 	initialBackoff = 0.125
 	// deltaWaitFraction of a round is how long an upload waits for a late delta. The timeout is a tenth after the target.
 	deltaWaitFraction = 0.03
-	// leadTimeMargin covers what a member cannot measure: the delay of its view, and the commit of its update.
-	leadTimeMargin = 1.5
-	// An update is made smaller, at most by largestUpdateDivisor, if its bytes take over uploadShare of a round and over
-	// shortestUploadLimitSeconds. The first uploadRoundTripCount round trips of an upload do not depend on its size.
-	uploadShare, shortestUploadLimitSeconds    = 0.7, 0.5
-	largestUpdateDivisor, uploadRoundTripCount = 8, 2
+	// An update is made smaller, at most by largestUpdateDivisor, if its bytes take over uploadShare of a round, over
+	// shortestUploadLimitSeconds, and over slowestLinkMargin times their time at slowest_link_mbit. The first
+	// uploadRoundTripCount round trips of an upload do not depend on its size.
+	uploadShare, shortestUploadLimitSeconds, slowestLinkMargin = 0.5, 0.5, 1.25
+	largestUpdateDivisor, uploadRoundTripCount                 = 8, 2
 )
 
 // Planner holds one member's measurements. Its zero value is ready, and it is safe for concurrent use.
 type Planner struct {
 	mutex                                               sync.Mutex
 	submissionSeconds, secondsPerByte, roundTripSeconds window
-	allowsSmallerUpdates                                bool
+	// slowestLinkMbit is that of the last upload's view.
+	slowestLinkMbit      float64
+	allowsSmallerUpdates bool
 }
 
 // AllowSmallerUpdates says whether the member's updates follow PlanByteLimit.
@@ -66,10 +67,11 @@ func (p *Planner) PlanByteLimit(round *protocol.Descriptor) int {
 
 func (p *Planner) computeByteLimit(round *protocol.Descriptor) int {
 	limit := round.Plan.ByteLimit
-	if !p.allowsSmallerUpdates {
+	if !p.allowsSmallerUpdates || len(p.secondsPerByte) == 0 {
 		return limit
 	}
-	carriedBytes := max(uploadShare*round.RoundSeconds, shortestUploadLimitSeconds) / p.secondsPerByte.getMedian(0)
+	plannedSeconds := float64(limit) / bytesPerMegabit / p.slowestLinkMbit
+	carriedBytes := max(uploadShare*round.RoundSeconds, shortestUploadLimitSeconds, slowestLinkMargin*plannedSeconds) / p.secondsPerByte.getMedian(0)
 	return int(min(float64(limit), max(carriedBytes, float64(protocol.UpdateOverhead+limit/largestUpdateDivisor))))
 }
 
@@ -92,9 +94,10 @@ func (p *Planner) RecordSubmission(duration time.Duration) {
 // byte limit and not the update's size, because the latency of a nearly empty update would look like a slow link.
 func (p *Planner) RecordUpload(view client.View, duration time.Duration) time.Duration {
 	p.mutex.Lock()
+	p.slowestLinkMbit = view.SlowestLinkMbit
 	p.secondsPerByte.addSample(max(0, duration.Seconds()-p.getLatencySeconds()) / float64(max(1, p.computeByteLimit(view.Round))))
 	p.mutex.Unlock()
-	return time.Duration(leadTimeMargin * float64(p.GetLeadTime(view)))
+	return p.GetLeadTime(view)
 }
 
 // RecordInterruptedUpload is RecordUpload for an upload that its round's publication ended after duration. A link that is
@@ -127,7 +130,8 @@ func (p *Planner) PlanUpload(view client.View, viewAge time.Duration) time.Durat
 // PlanTraining returns the training time in the open round of view, which arrived viewAge ago.
 func (p *Planner) PlanTraining(view client.View, viewAge time.Duration) time.Duration {
 	leadTime, budget := p.GetLeadTime(view), protocol.ConvertSeconds(view.Round.TrainingSeconds)
-	if untilTarget := protocol.ConvertSeconds(view.TargetSeconds) - viewAge; untilTarget > 0 && budget > 0 {
+	// A pipelined member that is late for its own target can still reach the round.
+	if untilTarget := protocol.ConvertSeconds(view.TargetSeconds) - viewAge; untilTarget > 0 || (view.TargetSeconds > 0 && IsPipelined(view.Round)) {
 		budget = max(untilTarget-leadTime, protocol.ConvertSeconds(minimumTrainingFraction*view.Round.TrainingSeconds))
 	}
 	budget = time.Duration(float64(budget) * (1 - computeBackoff(view)))

@@ -80,7 +80,7 @@ func TestOnlyASlowLinkMakesTheUpdateSmaller(t *testing.T) {
 	view := createView(byteLimit)
 	view.Round.RoundSeconds = 5
 	for name, test := range map[string]struct{ mbit, roundTripSeconds, expectedShare float64 }{
-		"slowest link": {5, 0.1, 1}, "a fifth of it": {1, 0.1, 0.35}, "a hundredth of it": {0.05, 0.1, 0.125}, "long round trips": {50, 2, 1},
+		"slowest link": {5, 0.1, 1}, "a fifth of it": {1, 0.1, 0.25}, "a hundredth of it": {0.05, 0.1, 0.125}, "long round trips": {50, 2, 1},
 	} {
 		var planner Planner
 		planner.AllowSmallerUpdates(true)

@@ -48,7 +48,7 @@ func TestTheRoundLengthFollowsTheTransfersTheStepsAndTheSettings(t *testing.T) {
 
 func TestTheRoundLengthAndTheTimeoutFollowTheMeasuredLeadTimes(t *testing.T) {
 	for _, test := range []struct{ medianSeconds, longestSeconds, roundSeconds, timeoutSeconds float64 }{
-		{0.1, 0.2, 1, 1.1}, {0.1, 2, 1, 2.2}, {0.1, 1000, 1, 3.3}, {4, 5, 4, 5.5}, {4, 1000, 4, 8.8},
+		{0.1, 0.2, 1, 1.1}, {0.1, 1.2, 1, 1.8}, {0.1, 1000, 1, 3}, {4, 5, 4, 7.5}, {4, 1000, 4, 8},
 	} {
 		c := newConsortium(t, 10)
 		c.run.Settings.SlowestLinkMbit = 1000
@@ -58,6 +58,28 @@ func TestTheRoundLengthAndTheTimeoutFollowTheMeasuredLeadTimes(t *testing.T) {
 		next := c.openRound()
 		require.InDeltaSlice(t, []float64{test.roundSeconds, test.timeoutSeconds}, []float64{next.Descriptor.RoundSeconds, next.Uploaders.Timeout.Seconds()}, 1e-6)
 	}
+}
+
+func TestTheServersTimeIsPartOfAPipelinedRoundWhileAnUploadStillFits(t *testing.T) {
+	for sinceClose, expectedTarget := range map[time.Duration]time.Duration{0: 12500, 2000: 12500, 11_000: 14_000} {
+		c := newConsortium(t, 10)
+		c.openRound()
+		c.submitUpdates(c.listRoster(), 0)
+		published := c.run.PreviewVersion(c.preparePublication(0).Publish)
+		next := policy.PlanRound(c.state, published, sinceClose*time.Millisecond, digest.Digest{}, func(recipe.Settings, recipe.State, recipe.RoundInput) protocol.Plan { return testPlan })
+		require.Equal(t, expectedTarget*time.Millisecond, next.Target)
+	}
+}
+
+func TestTheTargetsOfALargeQuorumAreSpreadOverItsTimeAtOneGigabit(t *testing.T) {
+	c := newConsortium(t, 400)
+	current := c.openRound()
+	var countsByQuarter [4]int
+	for _, member := range c.state.Members {
+		view, _ := c.state.BuildView(member, 0)
+		countsByQuarter[int((current.Target.Seconds()-view.TargetSeconds)/2.401*4)]++ // 240 updates take 2.4 s.
+	}
+	require.InDeltaSlice(t, []int{100, 100, 100, 100}, countsByQuarter[:], 30)
 }
 
 func TestAMinorityCannotSteerTheRoundLength(t *testing.T) {

@@ -15,27 +15,41 @@ import (
 const (
 	// sparePercent of the quorum is selected beyond it.
 	sparePercent = 5
-	// timeoutPercent is the timeout of the selected members, in percent of the round's length or of the longest lead time.
+	// timeoutPercent is the timeout of the selected members, in percent of the round's length.
 	timeoutPercent = 110
 	// latestTimeoutPercent of the deadline leaves the rest to the uploads of substitutes.
 	latestTimeoutPercent = 90
-	// A minority's reports count up to minorityLeadTimeLimit, or up to leadTimeSpread times the median.
-	minorityLeadTimeLimit = 3 * time.Second
-	leadTimeSpread        = 2
+	// leadTimePercent covers what a lead time omits: the delay of the view, and the commit of the update.
+	leadTimePercent = 150
+	// A minority's lead times extend the timeout up to minorityTimeoutLimit, or up to leadTimeSpread times the median.
+	minorityTimeoutLimit = 3 * time.Second
+	leadTimeSpread       = 2
+	// serverBytesPerSecond, 1 Gbit/s, is the rate at which a round's uploads should end.
+	serverBytesPerSecond = 1000 * bytesPerMegabit
 )
 
 // scheduleRound sets the target time and the timeout of next, and selects its uploaders.
 func scheduleRound(run *round.Run, next *round.Round) {
+	settings, leadTimes, uploadSize := run.Settings, run.LeadTimes, int64(next.Descriptor.Plan.ByteLimit)
 	latestTimeout := next.GetDeadline() * latestTimeoutPercent / 100
 	length := min(protocol.ConvertSeconds(next.Descriptor.RoundSeconds), (latestTimeout-next.Elapsed)*100/timeoutPercent)
-	if run.Settings.LocalSteps == 0 {
-		next.Target = next.Elapsed + length
-	}
+	untilTarget := length
 	next.Uploaders = selectUploaders(run, next)
+	if settings.Overlap && !hasFixedSteps(run) && !settings.PlannedClock {
+		if settings.TrainingSeconds == 0 { // The servers' time since the close is part of the length, if an upload still fits.
+			uploadTime := protocol.ConvertSeconds(getTransferSeconds(run, uploadSize))
+			untilTarget = min(length, max(length-next.Elapsed, uploadTime*leadTimePercent/100, leadTimes.Median*timeoutPercent/100))
+		}
+		intakeTime := protocol.ConvertSeconds(float64(uploadSize) * float64(next.Descriptor.QuorumCount) / serverBytesPerSecond)
+		next.Uploaders.TargetSpread = max(0, min(intakeTime, untilTarget-leadTimes.Median))
+	}
+	if settings.LocalSteps == 0 {
+		next.Target = next.Elapsed + untilTarget
+	}
 	next.Uploaders.Timeout = latestTimeout
-	if !run.Settings.PlannedClock {
-		leadTime := min(run.LeadTimes.Longest, max(minorityLeadTimeLimit, leadTimeSpread*run.LeadTimes.Median))
-		next.Uploaders.Timeout = min(latestTimeout, next.Elapsed+max(length, leadTime)*timeoutPercent/100)
+	if !settings.PlannedClock {
+		measuredTimeout := min(leadTimes.Longest*leadTimePercent/100, max(minorityTimeoutLimit, leadTimeSpread*leadTimes.Median))
+		next.Uploaders.Timeout = min(latestTimeout, next.Elapsed+max(untilTarget+length*(timeoutPercent-100)/100, measuredTimeout))
 	}
 }
 

@@ -199,7 +199,7 @@ func TestAMinorityDelaysNoRoundBeyondItsTimeout(t *testing.T) {
 		"punctual quorum":           {time.Minute, time.Minute, time.Hour, 66 * time.Second},
 		"late quorum":               {time.Minute, 100 * time.Second, time.Hour, 100 * time.Second},
 		"short cycle":               {100 * time.Millisecond, time.Millisecond, 0, 110 * time.Millisecond},
-		"short cycle, false report": {100 * time.Millisecond, time.Millisecond, time.Hour, 3300 * time.Millisecond},
+		"short cycle, false report": {100 * time.Millisecond, time.Millisecond, time.Hour, 3 * time.Second},
 	} {
 		s := newSimulation(1)
 		s.run.Settings.QuorumPercent, s.run.Settings.TrainingSeconds, s.run.Settings.SlowestLinkMbit = 60, test.cycle.Seconds(), 1e6

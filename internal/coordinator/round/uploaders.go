@@ -1,8 +1,12 @@
 package round
 
 import (
+	"encoding/binary"
+	"math"
+	"slices"
 	"time"
 
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -17,6 +21,8 @@ type Uploaders struct {
 	SpareCount int `json:"spare_count,omitzero"`
 	// Timeout is the elapsed time from which no member is on standby, and any quorum of updates closes the round.
 	Timeout time.Duration `json:"timeout,omitzero"`
+	// TargetSpread is the time before Round.Target over which the members' own targets are spread.
+	TargetSpread time.Duration `json:"target_spread,omitzero"`
 	// LateCount is the size that Selected had at Timeout.
 	LateCount int `json:"late_count,omitzero"`
 }
@@ -36,6 +42,15 @@ func (u *Uploaders) countPrioritySlots(member uint32) int {
 		return set.CountMembers()
 	}
 	return max(countOthers(u.Overdue), countOthers(u.Behind)-u.SpareCount)
+}
+
+// getMemberTarget differs between members and rounds, so that the servers get a steady flow of updates. Overdue members go first.
+func (r *Round) getMemberTarget(member uint32) time.Duration {
+	if r.Uploaders.Overdue.HasMember(member) {
+		return r.Target - r.Uploaders.TargetSpread
+	}
+	hash := digest.ComputeSHA256(binary.LittleEndian.AppendUint32(slices.Clone(r.ChecksumKey[:]), member))
+	return r.Target - r.Uploaders.TargetSpread*time.Duration(hash[0])/math.MaxUint8
 }
 
 // HasTimedOut reports whether the committed time has reached Uploaders.Timeout.

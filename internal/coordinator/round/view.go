@@ -67,7 +67,9 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 	}
 	if view.RoundOpen = !round.Closed; view.RoundOpen {
 		view.RemainingSeconds = max(0, round.GetDeadline()-elapsed).Seconds()
-		view.TargetSeconds = max(0, round.Target-elapsed).Seconds()
+		if elapsed < round.Target {
+			view.TargetSeconds = max(time.Millisecond, round.getMemberTarget(view.Member.ID)-elapsed).Seconds()
+		}
 		if view.Member.IsStandby = round.isOnStandby(view.Member.ID); view.Member.IsStandby {
 			view.Tag += ".standby"
 			view.Member.HoldSeconds = max(0, round.Uploaders.Timeout-elapsed).Seconds()

@@ -18,7 +18,7 @@ type Descriptor struct {
 	TrainingSeconds float64 `json:"training_seconds"`
 	LocalSteps      int     `json:"local_steps"`
 	Overlap         bool    `json:"overlap,omitzero"`
-	// RoundSeconds is the planned time from the opening until every upload is complete.
+	// RoundSeconds is the longest planned time from the opening until every upload is complete.
 	RoundSeconds float64 `json:"round_seconds,omitzero"`
 	// Progress is the share of the run that precedes the round. RemainingRounds counts the rounds with a saved update
 	// that the run still needs, including this one. It is an estimate in a run with a duration, but 1 always means the last.
@@ -89,7 +89,7 @@ type View struct {
 	Descriptor       *Signed[Descriptor] `json:"descriptor,omitempty"`
 	RoundOpen        bool                `json:"round_open"`
 	RemainingSeconds float64             `json:"remaining_seconds"`
-	// TargetSeconds is the time until every member's upload should be complete. It is absent once that time has
+	// TargetSeconds is the time until the member's upload should be complete. It is absent once every member's time has
 	// passed, and in a run with local_steps.
 	TargetSeconds float64 `json:"target_seconds,omitzero"`
 	// SlowestLinkMbit is the run's setting. A member leaves a server whose transfers are slower.
@@ -136,7 +136,7 @@ type Readiness string
 const ParameterReadiness = "readiness"
 
 // ParameterLeadSeconds is the optional query parameter of RouteView by which a member reports the time that it needs
-// from the end of training to the end of an upload, with a margin.
+// from the end of training to the end of an upload.
 const ParameterLeadSeconds = "lead_seconds"
 
 // Readiness values.
