@@ -24,15 +24,45 @@ All routes need the query parameters `from` and `to`, and the certificate of coo
 | Route | Purpose |
 | --- | --- |
 | `GET /v1/raft/stream?lane=N` | Gob-encoded messages. Lane 0 carries heartbeats, votes and probes; lane 1 entries, snapshots and proposals |
-| `POST /v1/raft/blobs` | A push: a sequence of digest, little-endian 64-bit size and content |
-| `GET /v1/raft/blobs/DIGEST` | A fetch; `202` while a push of that blob is queued |
+| `GET /v1/raft/blobs/DIGEST?offset=N` | 2 MiB of a blob, or all of it without the offset. A fetch reads 8 ranges at a time |
 | `POST /v1/raft/offers/DIGEST` | Asks the peer to fetch the blob unless it has it, as it usually has a checkpoint |
+
+A replica that misses a blob fetches it until it is there. If no reachable peer has a blob that only the log still refers to, the replica compacts its log,
+so that a follower catches up from a snapshot. A follower skips the blob of a committed command only if every member answers that it lacks it.
+A link counts as failing for 15 s once a fetch has failed on it three times, or a request has received nothing for 10 s.
+
+## Recovery
+
+1. Ask the other voters for their term, log position and membership.
+2. Bring them to the highest term, then to the next, and take their positions again. No leader can now use an
+   acknowledgement from the lost disk. This causes one election.
+3. Persist that term with a vote for itself.
+4. Until the log reaches the highest reported position, do not campaign or answer, and ignore candidates behind it.
+
+Each step needs answers from **all other voters, or complete logs from a majority of the voters, excluding the replica itself**.
+
+| The answer comes from | It counts as a complete log |
+| --- | --- |
+| A replica that is not recovering | Always |
+| An empty disk, or one that the marker or a damaged record shows to be old | Not until it has caught up, even after a reboot |
+| A rebooted replica | Once the missing voter has been silent for 5 s. If the asker's own disk is empty or known to be old, all such answers but one |
+
+A replica whose disk has failed for 5 s cannot lead, so its peers copy its last entries. While the voters are being changed, a recovery needs all of them.
+Random schedules do not reach the losses that step 2 prevents; scripted tests do. `TestRecoveryQuorumIsSufficientAndNecessary` checks the counting rule on every combination of answers.
+
+| The log is from | Detected by |
+| --- | --- |
+| Another cluster | `DATA/cluster.id`, at the start |
+| Before a restore | The formation id, a random number that the leader commits once all coordinators run 0.5.0 or later. Every message carries it. The log wins no election, and its replica exits once it hears a leader and a majority |
+| A peer that an override skipped | The terms of its committed entries. An override raises the term by over a million, and snapshots list the first index of the last 65,536 terms |
+
+A log of 0.4.0 or earlier has no formation id. It is refused if it has committed entries at or beyond the one that set the cluster's id.
 
 ## Recovery rules in simulation
 
     go test ./internal/replica/consensus -run 'Schedules$/5_voters,_outage' -v -schedules 300 -without target
 
-This turns one [recovery rule](../docs/replication.md#old-and-empty-disks) off. Of 300 schedules, 126 then lose data without `recovery` (plain Raft), 108 without `target` (step 4),
+This turns one [recovery rule](#recovery) off. Of 300 schedules, 126 then lose data without `recovery` (plain Raft), 108 without `target` (step 4),
 47 without `self-exclusion` (one answer fewer) and 19 without `log-states` (empty disks count).
 
 ## Aggregators
