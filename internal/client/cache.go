@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -26,7 +27,7 @@ const (
 // background has succeeded, so a firewall that blocks them costs firstProbeTimeout once.
 type cacheSelection struct {
 	mutex sync.Mutex
-	// addresses are those of the last view, in the order of preference.
+	// addresses are those of the last view, in the order of preference. The slice is never modified.
 	addresses []string
 	states    map[string]*cacheState
 }
@@ -81,7 +82,15 @@ func (c *Client) probeCache(ctx context.Context, address string, state *cacheSta
 func (s *cacheSelection) listAddresses() []string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.Clone(s.addresses)
+	return s.addresses
+}
+
+// hasFasterCache reports whether the member should leave the cache at address, which is one of caches. If several are equally
+// slow, the cause is the member's link or a load that the coordinators could not carry either.
+func (c *Client) hasFasterCache(address string, caches []string) bool {
+	speed := c.speeds.getSpeed(address)
+	return !math.IsInf(speed, 1) &&
+		(len(caches) == 1 || slices.ContainsFunc(caches, func(other string) bool { return c.speeds.getSpeed(other) > minimumSpeedRatio*speed }))
 }
 
 // waitForProbe reports whether the cache at address, which a view has listed, is usable.
@@ -111,7 +120,7 @@ func (d *download) openFromCache() bool {
 	message.offset, message.isDownload, message.isForCache = d.message.offset, true, true
 	for len(d.caches) > 0 && d.ctx.Err() == nil {
 		address := d.caches[0]
-		if d.caches = d.caches[1:]; !d.client.cache.waitForProbe(address) || d.client.speeds.isSlow(address) {
+		if d.caches = d.caches[1:]; !d.client.cache.waitForProbe(address) || d.client.hasFasterCache(address, d.client.cache.listAddresses()) {
 			continue
 		}
 		startTime := time.Now()

@@ -150,12 +150,15 @@ func (c *Client) reportFailure(address string, err error) {
 
 // recordTransfer reports whether the client has left the server of path, because its transfers are a stall timeout behind.
 func (c *Client) recordTransfer(path transferPath, added transfer) (hasLeft bool) {
+	if caches := c.cache.listAddresses(); slices.Contains(caches, path.address) {
+		return c.speeds.addTransfer(path, added, cacheStallTimeout+c.config.ExtraStallTime) && c.hasFasterCache(path.address, caches)
+	}
 	if !c.speeds.addTransfer(path, added, c.getFirstStallTimeout()) {
 		return false
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.current != path.address { // It is a cache, or a concurrent call has moved on.
+	if c.current != path.address { // It is a store, or a concurrent call has moved on.
 		return true
 	}
 	index := slices.Index(c.coordinators, c.current)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"math"
 	"sync"
 	"time"
 )
@@ -79,9 +80,17 @@ func (m *speedMonitor) addTransfer(path transferPath, added transfer, maximumDel
 }
 
 func (m *speedMonitor) isSlow(address string) bool {
+	return !math.IsInf(m.getSpeed(address), 1)
+}
+
+// getSpeed returns the bytes per second of a slow server, and infinity for any other.
+func (m *speedMonitor) getSpeed(address string) float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return time.Now().Before(m.slowRecords[address].expiryTime)
+	if record := m.slowRecords[address]; time.Now().Before(record.expiryTime) {
+		return record.bytesPerSecond
+	}
+	return math.Inf(1)
 }
 
 // selectFasterServer returns the first of candidates that is not known to be about as slow as slowAddress, or "". The result

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/client"
@@ -128,6 +129,31 @@ func TestMemberLeavesASlowCache(t *testing.T) {
 	}
 	downloadDelta(t, member)
 	require.EqualValues(t, 1, requestCount.Load())
+}
+
+func TestMemberWithASlowLinkStaysOnTheCaches(t *testing.T) {
+	t.Parallel()
+	content, _ := createDelta()
+	var view protocol.View
+	var cache *httptest.Server
+	for range 2 {
+		cache = httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != protocol.RouteCacheIndex.FormatPath() {
+				sendSlowly(writer, request, content, 4000)
+			}
+		}))
+		defer cache.Close()
+		view = protocol.View{Caches: append(view.Caches, cache.Listener.Addr().String()), SlowestLinkMbit: 5, Member: protocol.MemberView{ID: 1}}
+	}
+	coordinator := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		assert.Equal(t, protocol.RouteView.FormatPath(), request.URL.Path)
+		_ = json.NewEncoder(writer).Encode(view)
+	}))
+	defer coordinator.Close()
+	member := client.NewClient(client.Config{HTTP: coordinator.Client(), CacheHTTP: cache.Client(), Coordinators: []string{coordinator.Listener.Addr().String()}})
+	_, err := member.GetView(t.Context(), "")
+	require.NoError(t, err)
+	downloadDelta(t, member)
 }
 
 func startReplicasWithCache(t *testing.T, cache *httptest.Server, content []byte) *client.Client {
