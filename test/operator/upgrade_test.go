@@ -62,15 +62,23 @@ func checkRollingUpgrade(t *testing.T, commit string, acceptsMembers bool) {
 	trainRound := func() {
 		run = c.trainWithCommonDirection(firms[len(firms)-run.Round.Descriptor.RosterCount:], nil)
 	}
-	addresses := []string{cluster.Aggregators[0].Address, cluster.Aggregators[1].Address}
+	var upgradedAggregators []string
 	for _, node := range cluster.ListNodes() {
 		require.NoError(t, node.StopProcess())
 		node.Binary = clustertest.GetBinary(t)
 		require.NoError(t, node.StartProcess())
 		c.runCommand("cluster", "wait")
+		if slices.Contains(cluster.Aggregators, node) {
+			upgradedAggregators = append(upgradedAggregators, node.Address)
+		}
 		if acceptsMembers && !slices.ContainsFunc(cluster.Coordinators, func(node *localcluster.Node) bool { return node.Binary == previousBinary }) {
 			trainRound()
-			require.ElementsMatch(t, addresses, slices.Collect(maps.Keys(run.LastPublication.EntryCounts)), "aggregators of both releases merge")
+			mergers := slices.Collect(maps.Keys(run.LastPublication.EntryCounts))
+			if len(upgradedAggregators) > 0 {
+				require.ElementsMatch(t, upgradedAggregators, mergers)
+			} else {
+				require.Len(t, mergers, 1, "the leader merges until an aggregator is upgraded")
+			}
 		}
 	}
 	if commit != "5e530a3" && !acceptsMembers { // The coordinators refuse an agent of 0.1.0 itself.
