@@ -62,6 +62,8 @@ func printAgentStatus(output io.Writer, status member.Status) {
 	}
 	if status.Withdrawn {
 		fmt.Fprintln(output, "Roster\tthis member has withdrawn from the run")
+	} else if status.AbsenceReason != "" {
+		fmt.Fprintf(output, "Roster\tthis member is away, because %s\n", status.AbsenceReason)
 	}
 	if status.OutboxRound > 0 {
 		fmt.Fprintf(output, "Outbox\tthe update of round %d awaits its outcome\n", status.OutboxRound)

@@ -21,6 +21,7 @@ import (
 	"sparsemerge/internal/client/schedule"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
+	"sparsemerge/internal/platform/tcp"
 	"sparsemerge/internal/platform/wait"
 )
 
@@ -64,6 +65,10 @@ type agent struct {
 	updateTimer *time.Timer
 
 	subject atomic.Pointer[cachedSubject]
+	// newestConfig is what watchPolicy has read last.
+	newestConfig atomic.Pointer[Config]
+	limiter      *tcp.Limiter
+	isStopping   atomic.Bool
 
 	holdProbeMutex sync.Mutex
 	// isTrainerScanning is whether the last request for a task had scanningParameter.
@@ -162,6 +167,8 @@ func (a *agent) openDirectory() (err error) {
 		return err
 	}
 	a.storedRevocations = a.config.Revocations
+	a.newestConfig.Store(&a.config)
+	a.limiter = tcp.NewLimiter(func() float64 { return a.newestConfig.Load().BandwidthLimitMbit })
 	if a.cluster, err = a.config.newClient(a.key, clientOptions{lockedDirectory: a.directory, dialContext: a.dialCounted, onFailure: func(address string, err error) {
 		a.reportError(fmt.Errorf("%s: %w", address, err))
 	}}); err != nil {

@@ -39,6 +39,9 @@ const (
 // formatVersion is the version of the configuration file.
 const formatVersion = 1
 
+// lowestBandwidthLimitMbit still carries an upload at the 16 KiB/s that the protocol requires.
+const lowestBandwidthLimitMbit, highestBandwidthLimitMbit = 0.2, 1_000_000
+
 // Config is the content of ConfigFileName.
 type Config struct {
 	FormatVersion int           `toml:"format_version"`
@@ -48,6 +51,10 @@ type Config struct {
 	Proxy         string        `toml:"proxy"        comment:"URL of an HTTP CONNECT proxy. If empty, HTTPS_PROXY and NO_PROXY apply."`
 	Authority     digest.Digest `toml:"authority"    comment:"The cluster's identity, pinned by the invitation."`
 	ClusterKey    PublicKey     `toml:"cluster_key"`
+
+	// TrainingWindows is empty if the member may train at any time. BandwidthLimitMbit, unless 0, applies to each direction.
+	TrainingWindows    []TrainingWindow `toml:"training_windows"     comment:"Local times at which the member trains, such as ['Mon-Fri 19:00-07:00', 'Sat-Sun']. If empty, always."`
+	BandwidthLimitMbit float64          `toml:"bandwidth_limit_mbit" comment:"The agent's highest speed in each direction, in Mbit/s. 0 is no limit."`
 
 	// ExtraStallSeconds keeps a link that delivers in bursts from being taken for a failed server, which costs a repeated
 	// transfer. It is 0 because it delays each failover; see journal/pipelined-rounds.md.
@@ -107,6 +114,8 @@ func readConfigFile(directory string) (Config, error) {
 		return loaded, err
 	case loaded.FormatVersion != formatVersion:
 		return loaded, fmt.Errorf("%s: format_version is %d, but this release reads only %d", path, loaded.FormatVersion, formatVersion)
+	case loaded.BandwidthLimitMbit != 0 && !(loaded.BandwidthLimitMbit >= lowestBandwidthLimitMbit && loaded.BandwidthLimitMbit <= highestBandwidthLimitMbit):
+		return loaded, fmt.Errorf("%s: bandwidth_limit_mbit is %g, expected %g to %d, or 0 for no limit", path, loaded.BandwidthLimitMbit, lowestBandwidthLimitMbit, highestBandwidthLimitMbit)
 	case len(loaded.Coordinators) == 0:
 		return loaded, fmt.Errorf("%s: coordinators is empty, expected a list of host:port", path)
 	}

@@ -106,6 +106,9 @@ func (a *agent) applyRestrictions() error {
 		a.logger.Warn("the residual is discarded; saved updates are not affected", "reason", discardReason)
 		records = append(records, LedgerRecord{Event: EventDiscarded, Run: next.Run.ID, Reason: discardReason})
 	}
+	if task := next.Run.getOpenTask(); task != nil {
+		next.Run.DiscardedTaskRound = task.Descriptor.Round
+	}
 	next.Run.Residual, next.Run.Update, next.Run.Task, next.Exclusions.IsDiscardDue = nil, nil, nil, false
 	next.advanceMark() // A restore cannot bring the residual back.
 	a.discardCount.Add(1)

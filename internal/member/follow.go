@@ -156,18 +156,18 @@ func checkRollback(current *state, view *timedView) error {
 func (a *agent) downloadView(ctx context.Context, view *timedView) error {
 	a.runMutex.Lock()
 	defer a.runMutex.Unlock()
-	if current := a.state.Load(); view.Run.IsZero() || current.Run.ID != view.Run || checkRollback(current, view) != nil {
+	if current := a.state.Load(); view.Run.IsZero() || current.Run.ID != view.Run || checkRollback(current, view) != nil || a.isOutsideWindow() {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() { // enterRun needs runMutex.
 		defer cancel()
-		a.waitUntil(ctx, func() bool { return a.view.Load().Run != view.Run })
+		a.waitUntil(ctx, func() bool { return a.view.Load().Run != view.Run || a.isOutsideWindow() })
 	}()
 	err := errors.Join(a.synchronizeCoordinateMap(ctx), a.synchronizeVersion(ctx, a.getVersionSource(), view))
 	if ctx.Err() != nil {
-		return nil //nolint:nilerr // The run has been replaced, or the agent stops.
+		return nil //nolint:nilerr // The run has been replaced, the window has ended, or the agent stops.
 	}
 	return err
 }

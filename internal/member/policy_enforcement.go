@@ -144,11 +144,14 @@ func (a *agent) admitTrainer(view *timedView) (*PolicyRefusal, error) {
 	return nil, a.recordFirstRun(subject, findWeakest(disclosures))
 }
 
-// watchPolicy publishes each change of the policy's decision until ctx ends.
+// watchPolicy publishes each change of the policy's decision and of the member's absence until ctx ends.
 func (a *agent) watchPolicy(ctx context.Context) {
 	for previous := ""; ; {
 		changed := a.changes.GetChannel()
-		decision := fmt.Sprint(a.checkPolicy())
+		if loaded, err := readConfigFile(a.directory); err == nil { // checkPolicy reports an error.
+			a.newestConfig.Store(&loaded)
+		}
+		decision := fmt.Sprint(a.checkPolicy(), a.getAbsenceReason())
 		if decision != previous {
 			previous = decision
 			a.changes.NotifySubscribers()
@@ -165,7 +168,7 @@ func (a *agent) watchPolicy(ctx context.Context) {
 	}
 }
 
-// publishDecision stores a refusal for `member status`, and keeps the member out of the roster while it lasts.
+// publishDecision stores a refusal for `member status`, and keeps the member out of the roster while that or an absence lasts.
 func (a *agent) publishDecision(ctx context.Context) error {
 	view, run := a.view.Load(), &a.state.Load().Run
 	if view == nil || view.Run != run.ID || !a.hasSpecification(run) {
@@ -188,11 +191,11 @@ func (a *agent) publishDecision(ctx context.Context) error {
 		})
 	}
 	// A coordinator that signs no offer would withdraw the member for good.
-	if view.Offer == nil || view.RunState == protocol.RunFinished || view.Member.Withdrawn || view.Member.Declining == (refusal != nil) {
+	if view.Offer == nil || view.RunState == protocol.RunFinished || view.Member.Withdrawn || (refusal != nil && view.Member.Declining && !view.Member.Away) {
 		return err
 	}
 	if refusal == nil {
-		return errors.Join(err, a.cluster.RejoinRun(ctx, run.ID))
+		return errors.Join(err, a.publishAbsence(ctx, view, a.getAbsenceReason()))
 	}
 	a.logger.Warn(refusal.Cause, "fix", refusal.Fix)
 	return errors.Join(err, a.cluster.WithdrawFromRun(ctx, run.ID, protocol.Withdrawal{Reason: refusal.Reason, IsTemporary: true}))

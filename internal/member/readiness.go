@@ -16,8 +16,6 @@ const (
 	readinessCheckInterval = time.Second
 	// deltaTimeout is how long an attached trainer counts as training after its last task or delta.
 	deltaTimeout = 10 * time.Minute
-	// stopAnnouncementTimeout bounds the delay of a stop during an outage.
-	stopAnnouncementTimeout = 3 * time.Second
 )
 
 // trainerProfile is stored with the state, because a trainer's step outlasts a restart of the agent.
@@ -28,6 +26,8 @@ type trainerProfile struct {
 	NeedsVersions bool `json:"needs_versions,omitzero"`
 	// TaskDuration is the time from the previous task to its delta. A trainer with long steps is silent for that long.
 	TaskDuration time.Duration `json:"task_nanoseconds"`
+	// HasStopped holds from routeAbsence until the next request for a run or a task.
+	HasStopped bool `json:"has_stopped,omitzero"`
 }
 
 // trainerActivity infers the trainer's readiness from its requests.
@@ -57,7 +57,13 @@ func (t *trainerActivity) restoreActivity(current *state) {
 func (t *trainerActivity) recordRunRequest() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.isPreparing, t.previousTaskID = true, ""
+	t.isPreparing, t.previousTaskID, t.profile.HasStopped = true, "", false
+}
+
+func (t *trainerActivity) recordStop() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.profile.HasStopped = true
 }
 
 // resetReadiness makes a trainer that asks for a result idle: no result awaits its evaluation, and no round 1 opens for it.
@@ -83,7 +89,7 @@ func (t *trainerActivity) isPastTask(task *Task) bool {
 func (t *trainerActivity) beginTaskRequest(mode TrainerMode) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.isPreparing, t.profile.Mode = false, mode
+	t.isPreparing, t.profile.Mode, t.profile.HasStopped = false, mode, false
 	t.readsFiles.Store(mode != ModePipelined)
 	t.taskRequestCount++
 }
@@ -149,6 +155,7 @@ func (t *trainerActivity) getReadiness() protocol.Readiness {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch {
+	case t.profile.HasStopped: // Its last long polls may still be open.
 	case t.taskRequestCount > 0:
 		return protocol.ReadinessReady
 	case t.isPreparing:
@@ -177,6 +184,9 @@ func (a *agent) getReadiness() protocol.Readiness {
 	}
 	// The result, and so the next run, waits for a preparing trainer. One that is past the finished task does not evaluate.
 	if view != nil && view.RunState == protocol.RunFinished && a.trainer.isPastTask(a.finishedTask.Load()) {
+		return protocol.ReadinessIdle
+	}
+	if a.isOutsideWindow() {
 		return protocol.ReadinessIdle
 	}
 	readiness := a.trainer.getReadiness()
@@ -209,14 +219,4 @@ func (a *agent) pollView(ctx context.Context, tag string) (client.View, error) {
 			return view, err
 		}
 	}
-}
-
-// announceStop publishes the member's decision on the run, because a refused trainer stops its agent at once.
-func (a *agent) announceStop(ctx context.Context) {
-	if a.view.Load() == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopAnnouncementTimeout)
-	defer cancel()
-	_ = a.publishDecision(ctx)
 }

@@ -184,6 +184,7 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 		defer cancel()
 		return struct{}{}, a.cluster.WithdrawFromRun(callContext, withdrawal.Run, withdrawal.Withdrawal)
 	})
+	handle(routeAbsence, func(*http.Request) (any, error) { return struct{}{}, a.handleAbsence() })
 	handle(routeUpdate, func(*http.Request) (any, error) { return a.getUpdateEntries() })
 	handle(routeDelta, func(request *http.Request) (any, error) {
 		delta, err := decodeRequest[DeltaRequest](request)

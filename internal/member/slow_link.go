@@ -27,7 +27,11 @@ func computeRequiredMbit(bytesPerSecond float64) float64 {
 
 // hasCaughtUp reports whether the member can take part in the view's round, or soon will.
 func (a *agent) hasCaughtUp(run *runState, view *timedView) bool {
-	return run.Version != nil && view.Version <= run.Version.Number+max(minimumReadyLag, schedule.MaximumVersionLag)
+	lagLimit := uint32(minimumReadyLag)
+	if view.Round != nil && schedule.IsPipelined(view.Round) && a.trainer.getProfile().Mode == ModePipelined {
+		lagLimit = schedule.MaximumSlowLag
+	}
+	return run.Version != nil && view.Version <= run.Version.Number+lagLimit
 }
 
 // recordDownload follows the download of a version or preview, whose byteCount bytes took duration. It reports a link that

@@ -70,6 +70,9 @@ type runState struct {
 	// DataWeight is that of the last DeltaRequest.
 	DataWeight float32 `json:"data_weight,omitzero"`
 
+	// DiscardedTaskRound is the round of the last open task that a discard has dropped.
+	DiscardedTaskRound uint32 `json:"discarded_task_round,omitzero"`
+
 	// RefusedDisclosures are those of the last view, if the policy refused it.
 	RefusedDisclosures []protocol.Disclosure `json:"refused_disclosures,omitempty"`
 
@@ -87,6 +90,9 @@ type issuedTask struct {
 	Descriptor protocol.Descriptor `json:"descriptor"`
 	Weight     uint32              `json:"weight"`
 	IssueTime  time.Time           `json:"issue_time,omitzero"`
+	// HeldVersion and IsStandby describe the member at IssueTime.
+	HeldVersion uint32 `json:"held_version,omitzero"`
+	IsStandby   bool   `json:"is_standby,omitzero"`
 }
 
 // getOutbox returns the update whose outcome is unknown, or nil.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/wait"
@@ -78,6 +79,7 @@ func (a *agent) isMarkUnrecorded(current *state) bool {
 // recordMarks sends each new mark to the cluster until ctx ends. It runs beside the upload, which it would otherwise delay.
 func (a *agent) recordMarks(ctx context.Context) {
 	for a.waitUntil(ctx, func() bool { return a.isMarkUnrecorded(a.state.Load()) && a.listMissingMarks() == nil }) {
+		startTime := time.Now()
 		recorded, err := a.cluster.RecordStateMark(ctx, a.state.Load().getMark())
 		if ctx.Err() != nil {
 			return
@@ -87,6 +89,7 @@ func (a *agent) recordMarks(ctx context.Context) {
 			wait.SleepForDuration(ctx, viewRetryInterval)
 			continue
 		}
+		a.planner.RecordRoundTrip(time.Since(startTime))
 		a.recordedMark.Store(&recorded)
 		a.changes.NotifySubscribers()
 	}

@@ -58,6 +58,8 @@ type Status struct {
 	// Readiness is what the agent reports to the cluster.
 	Readiness protocol.Readiness `json:"readiness"`
 	Withdrawn bool               `json:"withdrawn"`
+	// AbsenceReason is empty unless the member keeps out of the roster until it trains again.
+	AbsenceReason string `json:"absence_reason"`
 	// TrainingSecondsRemaining is the time until the submission of TaskID.
 	TrainingSecondsRemaining float64 `json:"training_seconds_remaining"`
 	// TaskReady is true if a task other than TaskID is available at once.
@@ -131,6 +133,7 @@ func (a *agent) getStatus() Status {
 	status.PolicyRefusal, _ = a.findRefusal(view) // watchPolicy reports the error.
 	status.AgentRunning, status.BytesSent, status.BytesReceived = true, a.bytesSent.Load(), a.bytesReceived.Load()
 	status.Readiness, status.Download, status.RequiredLinkMbit = a.getReadiness(), a.download.Load(), a.cluster.GetRequiredLink()
+	status.AbsenceReason = a.getAbsenceReason()
 	if task := current.Run.getOpenTask(); task != nil {
 		status.TrainingSecondsRemaining = a.getTrainingRemainder(task, view).Seconds()
 		if view == nil { // Until a restarted agent learns otherwise, the trainer should go on with its task.
@@ -174,7 +177,7 @@ func (a *agent) dialCounted(ctx context.Context, network, address string) (net.C
 	if err != nil {
 		return nil, err
 	}
-	return &countedConnection{Conn: connection, sent: &a.bytesSent, received: &a.bytesReceived}, nil
+	return &countedConnection{Conn: a.limiter.LimitConnection(connection), sent: &a.bytesSent, received: &a.bytesReceived}, nil
 }
 
 type countedConnection struct {

@@ -38,6 +38,8 @@ type Task struct {
 	Version uint32         `json:"version"`
 	// IsPreview is true if the agent holds only the preview of its version.
 	IsPreview bool `json:"is_preview"`
+	// IsStandby is true if the round will probably take no update from the task's delta.
+	IsStandby bool `json:"standby"`
 	// Sequence identifies the task's delta. It increases by one with each accepted delta.
 	Sequence uint64 `json:"sequence"`
 
@@ -83,6 +85,7 @@ func formatTaskID(run protocol.RunID, round uint32, sequence uint64) string {
 // waitForTask returns a task whose id differs from previousID, or nil when ctx ends.
 func (a *agent) waitForTask(ctx context.Context, previousID string, mode TrainerMode) (task *Task, err error) {
 	a.trainer.beginTaskRequest(mode)
+	a.planner.AllowSmallerUpdates(mode != ModeLockstep) // A simulation must not depend on its machine.
 	a.changes.NotifySubscribers()
 	a.waitUntil(ctx, func() bool {
 		task, err = a.issueTask(previousID, mode)
@@ -103,9 +106,9 @@ func (a *agent) isCurrent(run *runState, view *timedView, lag uint32) bool {
 func (a *agent) describeTask(view *timedView, current *state, mode TrainerMode) *Task {
 	run, lag := &current.Run, uint32(0)
 	if mode == ModePipelined && view.Round != nil && schedule.IsPipelined(view.Round) {
-		lag = schedule.MaximumVersionLag
+		lag = run.getTaskLagLimit(view.Round.Round)
 	}
-	if !a.isCurrent(run, view, lag) || !a.hasSpecification(run) || run.getOutbox() != nil {
+	if a.isOutsideWindow() || !a.isCurrent(run, view, lag) || !a.hasSpecification(run) || run.getOutbox() != nil {
 		return nil
 	}
 	task := &Task{
@@ -130,8 +133,32 @@ func (a *agent) describeTask(view *timedView, current *state, mode TrainerMode) 
 			return nil
 		}
 		task.ID, task.State, task.Round = formatTaskID(run.ID, view.Round.Round, task.Sequence), TaskTrain, view.Round.Round
+		if task.IsStandby = view.Member.IsStandby; run.Version.Number+schedule.MaximumVersionLag < view.Version {
+			task.Version = run.Version.Number
+		}
 	}
 	return task
+}
+
+// getTaskLagLimit returns how many versions a pipelined member may be behind to get the task of round. One that cannot
+// download every version gets a task for each that it does.
+func (r *runState) getTaskLagLimit(round uint32) uint32 {
+	if r.Task == nil || r.Task.Descriptor.Round == round || (r.Version != nil && r.Version.Number > r.Task.HeldVersion) {
+		return schedule.MaximumSlowLag
+	}
+	return schedule.MaximumVersionLag
+}
+
+// refuseCarriedChange keeps a pipelined trainer that has submitted no delta for its previous task from carrying that
+// training across a discard.
+func (r *runState) refuseCarriedChange(previousID string) error {
+	var round uint32
+	var sequence uint64
+	_, _ = fmt.Sscanf(previousID, r.ID.String()+"-%d-%d", &round, &sequence) // Any other id leaves sequence at 0.
+	if sequence > r.AcceptedSequence && round <= r.DiscardedTaskRound {
+		return protocol.NewRefusal(protocol.CodeConflict, "task %s was discarded; drop the unsubmitted change, and get a task without `after`", previousID)
+	}
+	return nil
 }
 
 // issueTask returns the task of the current round, or nil if the state is not ready for one or its id is previousID.
@@ -168,6 +195,9 @@ func (a *agent) issueTask(previousID string, mode TrainerMode) (*Task, error) {
 	if err := a.applyRestrictions(); err != nil || a.isMarkUnrecorded(a.state.Load()) {
 		return nil, err
 	}
+	if err := a.state.Load().Run.refuseCarriedChange(previousID); err != nil && mode == ModePipelined {
+		return nil, err
+	}
 	if err := a.prepareTask(view, task); err != nil {
 		return nil, fmt.Errorf("prepare the task of round %d: %w", task.Round, err)
 	}
@@ -195,6 +225,7 @@ func (a *agent) prepareTask(view *timedView, task *Task) error {
 	next := *a.state.Load()
 	if issued := next.Run.getOpenTask(); issued == nil || issued.Descriptor.Round != task.Round {
 		next.Run.Task = &issuedTask{Sequence: task.Sequence, Descriptor: *view.Round, Weight: view.Member.Weight, IssueTime: time.Now()}
+		next.Run.Task.HeldVersion, next.Run.Task.IsStandby = next.Run.Version.Number, task.IsStandby
 		if err := a.commitState("task", next); err != nil {
 			return err
 		}

@@ -59,6 +59,11 @@ func (c *TrainerClient) WithdrawFromRun(ctx context.Context, request WithdrawalR
 	return c.sendRequest(ctx, routeWithdrawal, "", request, new(struct{}))
 }
 
+// AnnounceAbsence takes the member out of the roster until the next request for a task.
+func (c *TrainerClient) AnnounceAbsence(ctx context.Context) error {
+	return c.sendRequest(ctx, routeAbsence, "", nil, new(struct{}))
+}
+
 // GetTask waits up to 20 seconds for a task whose id differs from previousID, and returns nil if there is none.
 func (c *TrainerClient) GetTask(ctx context.Context, previousID string) (task *Task, err error) {
 	query := "?after=" + url.QueryEscape(previousID) + "&" + string(c.Mode)

@@ -98,7 +98,9 @@ func (a *agent) createUpdate(run *runState, residual []float32, request *updateR
 		return nil, err
 	}
 	random := rand.New(rand.NewPCG(uint64(run.Member), uint64(descriptor.Round)))
-	built, err := sparsify.BuildUpdate(partitioning, residual, descriptor.Plan, weight, random)
+	plan := descriptor.Plan
+	plan.ByteLimit = a.planner.PlanByteLimit(descriptor)
+	built, err := sparsify.BuildUpdate(partitioning, residual, plan, weight, random)
 	if err != nil {
 		return nil, fmt.Errorf("build the update of round %d: %w", descriptor.Round, err)
 	}

@@ -6,29 +6,22 @@ import (
 	"sparsemerge/internal/client/schedule"
 )
 
-// blockingMissLimit is the number of rounds in a row that a blocking trainer may miss before the agent stops waiting for it.
-const blockingMissLimit = 2
-
 // recentDeltaRoundCount is the number of rounds that the step of a supported member spans.
 const recentDeltaRoundCount = 4
-
-// maximumUpdateLag exceeds the lag of a task, because a download that ends late in a round leaves no time for the upload.
-const maximumUpdateLag = schedule.MaximumVersionLag + 1
 
 // isUpdateUseful reports whether the open round should get an update even if the trainer's delta is late. A member without
 // a recent delta sends only after a miss, and such members are fewer than a quorum, so a run cannot advance without training.
 func (a *agent) isUpdateUseful(current *state, view *timedView) bool {
 	run := &current.Run
-	if run.getOutbox() != nil || run.Residual == nil || !isRoundAvailable(run, view) || view.Member.IsStandby || !a.isCurrent(run, view, maximumUpdateLag) {
+	if run.getOutbox() != nil || run.Residual == nil || !isRoundAvailable(run, view) || view.Member.IsStandby || !a.isCurrent(run, view, schedule.MaximumSlowLag) {
 		return false
 	}
 	if run.hasStandbyDelta(view.Round.Round) {
 		return true
 	}
-	if !a.trainer.isTraining() {
+	if !a.trainer.isTraining() || a.isOutsideWindow() {
 		return false
 	}
-	missedCount := view.Version - run.LastSavedRound
 	mode := a.trainer.getProfile().Mode
 	// A round that has an update gives no task, so a waiting trainer goes first. One that also waits for the version does
 	// so only if the last round's update has cost it that round's task.
@@ -42,10 +35,19 @@ func (a *agent) isUpdateUseful(current *state, view *timedView) bool {
 	if !schedule.IsPipelined(view.Round) {
 		return mode != ModeLockstep && run.getOpenTask() != nil && view.Member.ExpiredReservations > 0
 	}
-	// The round counts on a member that it has selected, also if none of its steps ends in time.
-	isExpected := view.TargetSeconds > 0 && run.getOpenTask() != nil && 2*float64(a.stepSeconds) > view.Round.RoundSeconds &&
-		view.Round.Round <= run.AcceptedDelta.Round+recentDeltaRoundCount
-	return (mode == ModePipelined && (run.isDeltaUnsent() || missedCount > 0 || isExpected)) || (mode == ModeBlocking && missedCount >= blockingMissLimit)
+	return mode != ModeLockstep && (run.isDeltaUnsent() || view.Version > run.LastSavedRound || a.isUpdateExpected(run, view))
+}
+
+// isUpdateExpected reports whether a pipelined round counts on the member although its trainer may submit no delta for it.
+func (a *agent) isUpdateExpected(run *runState, view *timedView) bool {
+	task, round := run.Task, view.Round
+	if task == nil {
+		return false
+	}
+	isSubstitute := task.IsStandby && task.Descriptor.Round == round.Round
+	hasSlowLink := task.HeldVersion > 0 && task.HeldVersion+schedule.MaximumVersionLag < task.Descriptor.BaseVersion
+	isInLongStep := run.getOpenTask() != nil && 2*float64(a.stepSeconds) > round.RoundSeconds && round.Round <= run.AcceptedDelta.Round+recentDeltaRoundCount
+	return isSubstitute || (view.TargetSeconds > 0 && (hasSlowLink || isInLongStep))
 }
 
 // fillOutbox takes an update from the residual when the upload must start and no delta has come, so that a member's
@@ -73,7 +75,7 @@ func (a *agent) fillOutbox(view *timedView) error {
 	if err != nil || next.Run.Residual == nil {
 		return err
 	}
-	if err := a.changeResidual(&next.Run, residual, residualChange{}, &updateRequest{descriptor: view.Round, weight: view.Member.Weight}); err != nil {
+	if err := a.changeResidual(&next.Run, residual, residualChange{}, &updateRequest{view.Round, view.Member.Weight}); err != nil {
 		return err
 	}
 	update := next.Run.Update

@@ -41,7 +41,7 @@ func TestWaitingTrainerGetsItsTaskBeforeAnUpdateIsTaken(t *testing.T) {
 	}
 }
 
-func TestPrivateRoundGetsAnUpdateWithoutADeltaOnlyDuringAStepThatFollowsAnExpiredReservation(t *testing.T) {
+func TestPrivateRoundGetsAnUpdateWithoutADeltaOnlyDuringAStepThatFollowsATimeout(t *testing.T) {
 	for _, test := range []struct {
 		epsilon             float64
 		expiredCount        int

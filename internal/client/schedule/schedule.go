@@ -16,7 +16,7 @@ import (
 const MaximumVersionLag = 1
 
 // MaximumSlowLag replaces it once for each version that a member downloads, and for an update without a delta.
-const MaximumSlowLag = 8
+const MaximumSlowLag = 12
 
 const (
 	// sampleCount is the window of each median. One failover or paused trainer therefore changes no estimate.

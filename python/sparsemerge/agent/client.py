@@ -19,6 +19,7 @@ from sparsemerge.errors import RevokedError, RunDeclinedError, SparsemergeError
 
 # Exceeds the agent's 20 s long poll, and its time to commit a large delta to a slow disk.
 REQUEST_TIMEOUT_SECONDS = 300
+ABSENCE_TIMEOUT_SECONDS = 2
 ANNOUNCEMENT_TIMEOUT_SECONDS = 0.2
 # Declares that the trainer honours the run's coordinate map, privacy and objective, or refuses to train.
 PROTOCOL_HEADERS = {"Sparsemerge-Protocol": "2"}
@@ -162,6 +163,10 @@ class AgentClient:
     def withdraw_from_run(self, run_id: str, reason: str) -> None:
         """Returns once the cluster has taken the member out of the roster of the run's later rounds."""
         self._send_request("POST", "/v1/withdrawal", body={"run_id": run_id, "reason": reason})
+
+    def announce_absence(self) -> None:
+        """Takes the member out of the roster until the next request for a task."""
+        self._send_request("POST", "/v1/absence", timeout=ABSENCE_TIMEOUT_SECONDS)
 
     def get_update(self) -> dict[str, Any]:
         """Returns the `round`, `indices` and `values` of the current or last saved update."""

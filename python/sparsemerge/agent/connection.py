@@ -69,9 +69,12 @@ class AgentConnection:
             (member_directory / "agent.address").unlink(missing_ok=True)
 
     def close(self) -> None:
-        """Stops the agent if this connection started it."""
+        """Announces the member's absence, and stops the agent if this connection started it."""
         with self._process_lock:
             self._is_closed = True
+            if not self._process:  # A stopping agent announces it by itself.
+                with contextlib.suppress(SparsemergeError):
+                    self.client.announce_absence()
             self._stop_agent()
         self._lock.release()
 

@@ -49,6 +49,8 @@ def format_wait(status: dict[str, Any]) -> str:
     if download := status.get("download"):
         sizes = f"{download['received_bytes'] / 1e6:.1f} of {download['total_bytes'] / 1e6:.1f} MB"
         description = f"downloading {download['name']}: {sizes}"
+    elif reason := status.get("absence_reason"):
+        description = f"this member is away, because {reason}"
     else:
         states = f"run: {status['run_state'] or 'unknown'}, member: {status['member_state'] or 'unknown'}"
         description = f"waiting for a round ({states})"
