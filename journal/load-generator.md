@@ -47,6 +47,32 @@ right kind of round.
 The agent's quantizer later moved the chosen row to a zero share of 0.44 and an order-0 entropy of 2.59 bits. With size^-0.3 and a
 coordinate spread of 0.1 in place of 0.3, they are 0.42 and 2.68.
 
+## Composed updates
+
+**Problem.** Drawing and encoding an update of 40M parameters took 0.26 CPU seconds. 2,400 of them every 10 s need 62 cores, and so do 240 of 400M parameters, before
+the checker decodes each again. The roofline is what a real member's network stack does anyway: 3.8 GB hashed, encrypted and sent, about 1 core.
+
+| Option | |
+| --- | --- |
+| A faster sampler | Even 10 ns per entry, a seventeenth of today's, is 7 cores; not built |
+| Reuse whole updates | Their sums have a tiny entropy, and screening sees repetitions; not built |
+| A pool of segments for each partition | Its cost grows with the adapter; not built |
+| **One pool for all partitions** | Chosen. A segment has only local indices, so it is valid in every partition, and an update is a copy |
+
+Each segment is the agent's update of an adapter as long as one partition. Partitions take their stripes evenly, so that adapter's hot layers land
+on the real ones. The coordinates past the shortest partition's length, under 2%, get no entry; smaller adapters, which are still drawn directly, cover them.
+
+Segments that shared preferred signs would give all partitions the same mean pattern, which the delta's predictor could exploit. They are therefore independent, and
+agreement comes from collisions: two members draw the same of K segments with probability 1/K, so K is the inverse of the model's cosine, about 240. Each round and
+partition gives each segment a random sign, which makes the partitions' sums uncorrelated. The sums have the model's variance at every member count.
+
+The checker adds each distinct segment once, times its count, from the entries before their encoding. That is cheap enough to keep comparing every weight, so no
+checksum replaces the comparison. An update depends only on the seed, the plan, the round and the member, so a generator on another machine draws it again in place of downloading it.
+Sharing the verification of downloads was not built: hashing 9 GB takes 0.6 cores.
+
+**Hot layers.** With a map, an update has 29% of the admitted coordinates. Two layers have 6%, so preferring them for 92% of the draws left a quarter of an update. They are now drawn at most
+once per coordinate, which makes them 2.5 times as dense as the others in an update of full size. **A wrong guess** was that ordinary rounds were full: at the median magnitude the quantizer drops a fifth of the entries.
+
 ## Measuring
 
 - Generation and checking take longer than the round on loopback. Lockstep keeps both outside the timed phase. It cannot

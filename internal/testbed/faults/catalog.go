@@ -43,6 +43,7 @@ type kind struct {
 	needsLoopDisk  bool
 	// needsProxies marks a fault that is unavailable on an emulated network, and needsEmulation the opposite.
 	needsProxies, needsEmulation bool
+	needsShifts bool
 	// isDegradation marks a fault under which everything still works, but slowly.
 	isDegradation bool
 	// isAppended marks a fault that follows the shuffled ones, so that it changes no seed's order or parameters of those.
@@ -152,6 +153,7 @@ var catalog = []kind{
 	{name: "slow_link", roles: serverRoles, isAppended: true, isDegradation: true, needsEmulation: true, inject: injectSlowLink},
 	{name: "lossy_link", roles: append(slices.Clone(serverRoles), RoleMembers), isAppended: true, isDegradation: true, needsEmulation: true, inject: injectLossyLink},
 	{name: "overload", roles: clusterRoles, isAppended: true, isDegradation: true, needsEmulation: true, inject: injectOverload},
+	{name: "shifts", roles: []Role{RoleMembers}, isAppended: true, isDegradation: true, needsShifts: true, inject: injectShifts},
 }
 
 func wrapInfallibleUndo(heal func()) (func() error, error) {

@@ -27,6 +27,8 @@ const (
 	slowDiskVariable = "SPARSEMERGE_SLOW_DISK_MARKER"
 	// overloadFactor is the busiest server's traffic in healthy rounds over the capacity of every server's link during an overload.
 	overloadFactor = 3
+	// A shift is absent for shiftRoundCount rounds, and both shifts then overlap for as long.
+	shiftRoundCount = 3
 )
 
 // ObserveSyncs lets the fault slow_disk delay the fsyncs of this process. A binary with fault injection calls it at its start.
@@ -138,6 +140,21 @@ func injectOverload(ctx context.Context, i injection) (func() error, error) {
 	}
 	mbit := 8e-6 * float64(slices.Max(counts)) / time.Since(startTime).Seconds() / overloadFactor
 	return changeLinks(hosts, func(link *wan.Link) { link.Mbit = mbit })
+}
+
+// injectShifts makes every second simulated member leave and return, and then the others, until the fault is healed.
+func injectShifts(_ context.Context, i injection) (func() error, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() {
+		for shift := 0; ctx.Err() == nil; shift++ {
+			i.load.SetAbsentMembers(func(index int) bool { return index%2 == shift%2 })
+			i.load.WaitForVersion(ctx, i.load.GetProgress().Version+shiftRoundCount)
+			i.load.SetAbsentMembers(func(int) bool { return false })
+			i.load.WaitForVersion(ctx, i.load.GetProgress().Version+shiftRoundCount)
+		}
+	})
+	return wrapInfallibleUndo(func() { cancel(); group.Wait() })
 }
 
 // listRegion returns the servers in the region of the target. With three regions they include a minority of the replicas.

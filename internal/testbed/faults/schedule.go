@@ -64,7 +64,8 @@ func NewSchedule(testbed *Testbed, load *loadgen.Workload, seed uint64) *Schedul
 		RoleAggregator: len(testbed.Aggregators) == 0, RoleStore: len(testbed.Stores) == 0, RoleAgent: len(testbed.Agents) == 0, RoleTrainer: len(testbed.Agents) == 0,
 	}
 	for index, k := range catalog {
-		isUnavailable := k.needsLoopDisk && testbed.DiskError != nil || k.needsProxies && hasEmulation || k.needsEmulation && !hasEmulation
+		isUnavailable := k.needsLoopDisk && testbed.DiskError != nil || k.needsProxies && hasEmulation || k.needsEmulation && !hasEmulation ||
+ k.needsShifts && !load.HasShifts()
 		for _, role := range k.roles {
 			if !isUnavailable && !lacksTargets[role] {
 				s.faults = append(s.faults, fault{&catalog[index], role})

@@ -21,7 +21,7 @@ func selectFaults(faults []fault, names []string) (selected []fault, _ error) {
 	for _, name := range names {
 		matches := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.name != name && f.String() != name })
 		if len(matches) == 0 {
-			return nil, fmt.Errorf("fault %q is unknown, or needs another cluster, root or an emulated network; available are %s", name, strings.Trim(fmt.Sprint(faults), "[]"))
+			return nil, fmt.Errorf("fault %q is unknown, or needs another cluster, --step-seconds, root or an emulated network; available are %s", name, strings.Trim(fmt.Sprint(faults), "[]"))
 		}
 		selected = append(selected, matches...)
 	}

@@ -28,6 +28,8 @@ type roundRecord struct {
 	readers map[uint32]bool
 	// hasAttempted holds the members that were able to train for the round.
 	hasAttempted map[uint32]bool
+	// absentMembers may have left the roster of the round while it was open.
+	absentMembers map[uint32]bool
 	// referenceWeight is the result of checkWeights.
 	referenceWeight uint32
 }
@@ -36,7 +38,7 @@ type roundRecord struct {
 func (c *Checker) getRound(round uint32) *roundRecord {
 	record := c.rounds[round]
 	if record == nil {
-		record = &roundRecord{submissions: map[digest.Digest]*Submission{}, readers: map[uint32]bool{}, hasAttempted: map[uint32]bool{}}
+		record = &roundRecord{submissions: map[digest.Digest]*Submission{}, readers: map[uint32]bool{}, hasAttempted: map[uint32]bool{}, absentMembers: map[uint32]bool{}}
 		c.rounds[round] = record
 	}
 	return record
@@ -108,6 +110,15 @@ func (c *Checker) RecordView(read Read, view protocol.View, descriptor *protocol
 	record.minimumRemaining = min(record.minimumRemaining, view.RemainingSeconds)
 }
 
+// RecordAbsence must be called before a member announces its absence, and again after the reply.
+func (c *Checker) RecordAbsence(member uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for round := c.checkedVersion + 1; round <= c.newestVersion+2; round++ { // No client may have seen the newest version yet.
+		c.getRound(round).absentMembers[member] = true
+	}
+}
+
 // RecordManifest records that a client received the manifest of version with the given digest.
 func (c *Checker) RecordManifest(version uint32, manifest digest.Digest) {
 	c.mutex.Lock()
@@ -145,7 +156,11 @@ func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 	}
 	// The period runs from the close of the previous round to the close of this one.
 	deadline := protocol.ConvertSeconds(descriptor.DeadlineSeconds)
-	isCutShort := savedCount < descriptor.QuorumCount && (c.stoppedRound == 0 || round < c.stoppedRound)
+	quorumCount := descriptor.QuorumCount
+	if absentCount := len(record.absentMembers); absentCount > 0 {
+		quorumCount = ((descriptor.RosterCount-absentCount)*c.config.QuorumPercent + 99) / 100
+	}
+	isCutShort := savedCount < quorumCount && (c.stoppedRound == 0 || round < c.stoppedRound)
 	if longest := record.closedBefore.Sub(previous.openAfter); isCutShort && longest < deadline-clockTolerance {
 		c.addViolation(RoundClose, "round %d closed with %d of %d updates after at most %s, before its deadline of %s",
 			round, savedCount, descriptor.QuorumCount, longest, deadline)

@@ -105,7 +105,7 @@ func (m *member) waitUntil(ctx context.Context, condition func(*timedView) bool)
 
 func (m *member) downloadVersions(ctx context.Context) (err error) {
 	for err == nil {
-		view := m.waitUntil(ctx, func(view *timedView) bool { return view.Version > m.version })
+		view := m.waitUntil(ctx, func(view *timedView) bool { return view.Version > m.version && !m.isAbsent.Load() })
 		if view == nil {
 			return ctx.Err()
 		}
@@ -118,15 +118,20 @@ func (m *member) downloadVersions(ctx context.Context) (err error) {
 func (m *member) runRounds(ctx context.Context) (err error) {
 	defer func() { m.recordOverlap(time.Now()) }()
 	for attemptedRound := uint32(0); err == nil; {
+		var isShifting bool
 		view := m.waitUntil(ctx, func(view *timedView) bool {
-			if !canContribute(view.View) || view.Round.Round <= attemptedRound {
-				return false
+			if isShifting = m.mustAnnounceShift(view); isShifting || m.isWithdrawn || !canContribute(view.View) || view.Round.Round <= attemptedRound {
+				return isShifting
 			}
 			lag := view.Version - m.heldVersion.Load()
 			return lag == 0 || (lag <= schedule.MaximumVersionLag && m.isScheduled && schedule.IsPipelined(view.Round))
 		})
 		if view == nil {
 			return ctx.Err()
+		}
+		if isShifting {
+			err = m.announceShift(ctx)
+			continue
 		}
 		m.workload.Checker.RecordAttempt(m.id, view.Round.Round)
 		if view.Version > m.workload.checkedVersion.Load()+maximumCheckLag {
