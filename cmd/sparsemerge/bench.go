@@ -20,6 +20,9 @@ import (
 // faultAgentCount is the default of --agents with --faults, for a roster of at least faultAgentRosterCount.
 const faultAgentCount, faultAgentRosterCount = 2, 5
 
+// oldClientCount is the default of --old-clients, for a roster of at least oldClientRosterCount.
+const oldClientCount, oldClientRosterCount = 2, 100
+
 func newBenchCommand() *cobra.Command {
 	var options bench.Options
 	var condition bench.StopCondition
@@ -60,6 +63,7 @@ names them as unavailable.`,
 		"percent of the members that train until the round's target time; the others upload after a quarter to all of --training-seconds (0 with --faults)")
 	flags.IntVar(&options.DelayingCount, "delaying", 0, "members that claim to need the whole deadline, and leave their turns unused")
 	flags.IntVar(&options.CohortCount, "cohort", 0, "members that are offline in 6 of every 20 rounds, and return together")
+	flags.IntVar(&options.OldClientCount, "old-clients", 0, "members that follow the protocol of 0.5.0, without previews, stores or standby (default 2 from 100 members on)")
 	flags.IntVar(&options.AgentCount, "agents", 0, "members that are real agent processes, whose residuals are checked (default 2 with --faults)")
 	flags.BoolVar(&condition.HasFaults, "faults", false, "inject faults into the local cluster and the agents, one at a time")
 	flags.StringSliceVar(&options.FaultNames, "fault-kinds", nil,
@@ -94,6 +98,9 @@ names them as unavailable.`,
 			options.AggregatorCount = 0
 		}
 		options.MemberCount /= options.GeneratorCount
+		if !flags.Changed("old-clients") && options.MemberCount >= oldClientRosterCount {
+			options.OldClientCount = oldClientCount
+		}
 		hasAllFaults := condition.HasFaults && len(options.FaultNames) == 0
 		if condition.HasFaults = hasAllFaults || len(options.FaultNames) > 0; condition.HasFaults {
 			if options.Injector, err = newFaultInjector(); err != nil {

@@ -46,6 +46,21 @@ func TestBenchReportsEveryFigureUnderFaults(t *testing.T) {
 	}
 }
 
+func TestBenchMeasuresASelectedFaultOnAnEmulatedNetwork(t *testing.T) {
+	t.Parallel()
+	clustertest.SkipIfUnavailable(t, "an emulated network needs root on Linux", exec.Command("unshare", "--net", "test", "-w", "/dev/net/tun").Run())
+	report, diagnostics, exitCode := runBench(t, "--step-seconds=0.1", "--links=5-50", "--stores=1", "--agents=1", "--old-clients=2", "--fault-kinds=partition_region/leader",
+		"--server-mbit=100", "--region-round-trip=20ms", "--member-round-trip=10-30ms", "--member-loss=0.5%")
+	require.Zero(t, exitCode, diagnostics)
+	require.Positive(t, report["saved_bytes_per_second"])
+	require.Greater(t, report["faults"].(map[string]any)["partition_region/leader"].(map[string]any)["longest_round_to_median"], 0.0)
+	for name, server := range report["servers"].(map[string]any) {
+		for _, key := range []string{"received_bytes", "sent_bytes", "fsynced_bytes"} {
+			require.Positive(t, server.(map[string]any)[key], "%s of %s", key, name)
+		}
+	}
+}
+
 func TestBenchReusesGivenClusterButRefusesOneInUse(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.StartCluster(t, 3, 1)
@@ -83,7 +98,7 @@ func TestBenchRefusesInvalidFlags(t *testing.T) {
 	for argument, expected := range map[string]string{
 		"--members=0": "member count is 0", "--parameters=5": "parameter count is 5", "--rounds=0": "round count is 0",
 		"--links=50-5": "such as 5-50", "--hostile=9": "hostile member count is 9", "--fault-count=1": "fault count is 1",
-		"--generators=3": "--generators is 3",
+		"--generators=3": "--generators is 3", "--member-loss=0.5": "such as 0.5%", "--server-mbit=-1": "server speed is -1",
 	} {
 		_, diagnostics, exitCode := runBench(t, argument)
 		require.Equal(t, 2, exitCode, argument)

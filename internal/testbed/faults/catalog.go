@@ -43,7 +43,7 @@ type kind struct {
 	needsLoopDisk  bool
 	// needsProxies marks a fault that is unavailable on an emulated network, and needsEmulation the opposite.
 	needsProxies, needsEmulation bool
-	needsShifts bool
+	needsShifts                  bool
 	// isDegradation marks a fault under which everything still works, but slowly.
 	isDegradation bool
 	// isAppended marks a fault that follows the shuffled ones, so that it changes no seed's order or parameters of those.

@@ -65,7 +65,7 @@ func NewSchedule(testbed *Testbed, load *loadgen.Workload, seed uint64) *Schedul
 	}
 	for index, k := range catalog {
 		isUnavailable := k.needsLoopDisk && testbed.DiskError != nil || k.needsProxies && hasEmulation || k.needsEmulation && !hasEmulation ||
- k.needsShifts && !load.HasShifts()
+			k.needsShifts && !load.HasShifts()
 		for _, role := range k.roles {
 			if !isUnavailable && !lacksTargets[role] {
 				s.faults = append(s.faults, fault{&catalog[index], role})

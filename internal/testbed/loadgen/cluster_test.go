@@ -17,7 +17,7 @@ func TestMembersAreIncludedWhileOthersUploadEarlyDelayOrReturnTogether(t *testin
 	session, err := bench.StartSession(t.Context(), bench.Options{
 		Config: loadgen.Config{
 			MemberCount: 30, ParameterCount: 50_000, Seed: 1, Compression: 100, TrainingSeconds: 0.5, DeadlineSeconds: 60,
-			HasCoordinateMap: true, AgentCount: 1, HostileCount: 1, ScheduledPercent: 20, DelayingCount: 2, CohortCount: 3,
+			HasCoordinateMap: true, AgentCount: 1, HostileCount: 1, ScheduledPercent: 20, DelayingCount: 2, CohortCount: 3, OldClientCount: 7,
 		},
 		CoordinatorCount: 3, AggregatorCount: 1, Directory: t.TempDir(), Binary: clustertest.GetBinary(t),
 	})

@@ -41,6 +41,8 @@ type Config struct {
 	ScheduledPercent int
 	// DelayingCount members claim to be ready and to need the whole deadline, and leave most of their turns unused.
 	DelayingCount int
+	// OldClientCount members, those with the fastest links, use only the coordinators, upload uninvited and follow exact deltas.
+	OldClientCount int
 	// CohortCount members have periodic outages, from which they return together.
 	CohortCount     int
 	DeadlineSeconds float64
@@ -74,6 +76,7 @@ func (c Config) ValidateFields() error {
 		{"hostile member count", c.HostileCount, 0, spareCount - c.AgentCount},
 		{"delaying member count", c.DelayingCount, 0, spareCount - c.AgentCount - c.HostileCount},
 		{"cohort member count", c.CohortCount, 0, spareCount - c.AgentCount - c.HostileCount - c.DelayingCount},
+		{"old client count", c.OldClientCount, 0, c.getHonestCount() / 2},
 		{"scheduled percent", c.ScheduledPercent, 0, 100},
 	} {
 		if check.value < check.minimum || check.value > check.maximum {

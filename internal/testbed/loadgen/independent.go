@@ -162,7 +162,7 @@ func (m *member) contributeUpdate(ctx context.Context, view *timedView) (err err
 	trainingContext, cancel := context.WithTimeout(ctx, trainingTime)
 	defer cancel()
 	var update *upload
-	if !m.isScheduled || !view.Member.IsStandby {
+	if !m.isScheduled || m.isOldClient || !view.Member.IsStandby {
 		if update, err = m.prepareUpload(view.View); err != nil {
 			return err
 		}
@@ -189,7 +189,9 @@ func (m *member) contributeUpdate(ctx context.Context, view *timedView) (err err
 		}
 	}
 	transferTime, err := m.sendTimedUpload(ctx, update)
-	m.client.SetLeadTime(m.planner.RecordUpload(view.View, transferTime))
+	if leadTime := m.planner.RecordUpload(view.View, transferTime); !m.isOldClient {
+		m.client.SetLeadTime(leadTime)
+	}
 	if err != nil || m.random.IntN(resendPeriod) > 0 {
 		return err
 	}

@@ -45,6 +45,11 @@ type member struct {
 	isScheduled, isDelaying, isInCohort bool
 	planner                             schedule.Planner
 	fixedTrainingTime                   time.Duration
+	// isOldClient marks a member that follows the protocol of 0.5.0.
+	isOldClient bool
+	// isAbsent is the member's shift, and isWithdrawn what it has announced.
+	isAbsent    atomic.Bool
+	isWithdrawn bool
 	// model is nil for a member that verifies the digests of its downloads and discards the bytes.
 	model *model.Model
 
@@ -192,6 +197,9 @@ func (m *member) downloadVersion(ctx context.Context, version uint32) error {
 // downloadStep makes the requests of an agent on its way to version. Without a model, it verifies the digests but keeps no bytes.
 func (m *member) downloadStep(ctx context.Context, version uint32) error {
 	source := recordingSource{m.client, m.workload.Checker}
+	if m.isOldClient {
+		return m.discardVersions(ctx, version)
+	}
 	if m.model != nil {
 		err := m.model.SynchronizePreview(ctx, source, m.version+1, version)
 		if protocol.GetCode(err) == protocol.CodeGone {

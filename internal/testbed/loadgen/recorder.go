@@ -322,7 +322,7 @@ func (r *recorder) recordManifest(manifest protocol.Manifest, members []*member)
 		if _, found := manifest.FindUpdate(m.id); found {
 			r.savedCounts[m.id]++
 			r.missedStreaks[m.id] = 0
-		} else if !m.isDelaying && !m.isOffline(manifest.Version-1) {
+		} else if !m.isDelaying && !m.isAbsent.Load() && !m.isOffline(manifest.Version-1) {
 			r.missedCounts[m.id]++
 			r.missedStreaks[m.id]++
 			if r.missedStreaks[m.id] > r.longestMissedStreak {

@@ -153,6 +153,9 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 		isDelaying:  reverseIndex >= 0 && reverseIndex < w.config.DelayingCount,
 		isInCohort:  reverseIndex >= w.config.DelayingCount && reverseIndex < w.config.DelayingCount+w.config.CohortCount,
 	}
+	if m.isOldClient = reverseIndex >= 0 && reverseIndex < w.config.OldClientCount; m.isOldClient {
+		cacheHTTP = nil
+	}
 	if index > 0 { // Member 0 has both the slowest link and the longest training time.
 		m.fixedTrainingTime = protocol.ConvertSeconds(w.config.TrainingSeconds / math.Pow(computeSpread, random.Float64()))
 	}

@@ -14,7 +14,7 @@ func (w *Workload) HasShifts() bool { return !w.config.isLockstep() }
 // The others catch up and return.
 func (w *Workload) SetAbsentMembers(isAbsent func(index int) bool) {
 	for _, m := range w.members {
-		m.isAbsent.Store(isAbsent(m.index))
+		m.isAbsent.Store(isAbsent(m.index) && !m.isOldClient)
 		m.changes.NotifySubscribers()
 	}
 }
