@@ -81,6 +81,12 @@ linters:
             - sparsemerge/internal/learning
           deny:
             - pkg: sparsemerge/internal
+        outbox:
+          list-mode: strict
+          files: ["**/internal/member/outbox/**", "!$test"]
+          allow:
+            - fmt
+            - sparsemerge/internal/format
         client:
           list-mode: lax
           files: ["**/internal/client/**", "!$test"]

@@ -215,11 +215,8 @@ func (a *agent) commitState(step string, next state, records ...LedgerRecord) er
 	}
 	previous := a.state.Load()
 	next.Trainer, next.BytesSent, next.BytesReceived = a.trainer.getProfile(), a.bytesSent.Load(), a.bytesReceived.Load()
-	if update := previous.Run.Update; update != nil && update.IsSaved && next.Run.Update != update && next.Run.ID == previous.Run.ID {
-		next.Run.SavedUpdate = update
-	}
 	a.onStep(step + ".before_commit")
-	if err := writeState(a.directory, previous, &next, records); err != nil {
+	if err := writeState(a.directory, &next, records); err != nil {
 		if !isCommitAbsent(a.directory, &next, err) { // Only a restart reads the outcome, and makes it durable.
 			a.fatalCommitError = err
 			a.stop(err)

@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
+	"sparsemerge/internal/member/outbox"
 	"sparsemerge/internal/platform/durable"
 )
 
@@ -35,7 +36,7 @@ var (
 
 const (
 	// stateFormatVersion covers the database and the tensor files. Version 1 has no logs, and one update per delta.
-	stateFormatVersion  = "3"
+	stateFormatVersion  = "4"
 	checksumPrefix      = `{"checksum":`
 	databaseLockTimeout = 30 * time.Second
 )
@@ -112,21 +113,18 @@ func readDatabase(directory string, read func(current *state, transaction *bbolt
 			return errors.New("the file is not a member's state database")
 		}
 		version := string(bucket.Get(formatKey))
-		if !slices.Contains([]string{"1", "2", stateFormatVersion}, version) {
+		if !slices.Contains([]string{"1", "2", "3", stateFormatVersion}, version) {
 			return fmt.Errorf("format_version is %q, but this release reads only 1 to %s", version, stateFormatVersion)
 		}
 		current, err := decodeState(bucket.Get(currentKey))
 		if err != nil {
 			return err
 		}
-		if run, update := &current.Run, current.Run.Update; update != nil {
-			update.content = slices.Clone(transaction.Bucket(updateBucket).Get(currentKey))
-			if version == "1" {
-				update.Sequence, run.LastUpdateRound, run.IsDecayDue = run.AcceptedSequence, update.Round, update.IsSaved
-			}
-		}
-		if update := current.Run.SavedUpdate; update != nil {
-			update.content = slices.Clone(transaction.Bucket(updateBucket).Get(savedKey))
+		run := &current.Run
+		readUpdateContent(transaction, run.Update, currentKey)
+		readUpdateContent(transaction, run.SavedUpdate, savedKey)
+		if update := run.Update; update != nil && version == "1" {
+			update.Sequence, run.LastUpdateRound, run.IsDecayDue = run.AcceptedSequence, update.Round, update.IsSaved
 		}
 		return read(current, transaction)
 	})
@@ -140,19 +138,51 @@ func readState(directory string) (result *state, err error) {
 	return result, err
 }
 
-// writeState atomically and durably replaces previous with next and appends records to the ledger.
-func writeState(directory string, previous, next *state, records []LedgerRecord) error {
+// readUpdateContent takes a nil update, and its key in formats up to 3.
+func readUpdateContent(transaction *bbolt.Tx, update *outbox.Update, earlierKey []byte) {
+	if update == nil {
+		return
+	}
+	updates := transaction.Bucket(updateBucket)
+	if own := updates.Bucket(update.Digest[:]); own != nil {
+		update.Content = slices.Clone(own.Get(currentKey))
+	} else {
+		update.Content = slices.Clone(updates.Get(earlierKey))
+	}
+}
+
+// writeState atomically and durably replaces the state with next and appends records to the ledger.
+func writeState(directory string, next *state, records []LedgerRecord) error {
 	return runTransaction(filepath.Join(directory, databaseFileName), true, func(transaction *bbolt.Tx) error {
-		return errors.Join(putState(transaction, next), putUpdate(transaction, currentKey, previous.Run.Update, next.Run.Update),
-			putUpdate(transaction, savedKey, previous.Run.SavedUpdate, next.Run.SavedUpdate), appendRecords(transaction.Bucket(ledgerBucket), records))
+		return errors.Join(putState(transaction, next), putUpdates(transaction.Bucket(updateBucket), next.Run.Update, next.Run.SavedUpdate),
+			appendRecords(transaction.Bucket(ledgerBucket), records))
 	})
 }
 
-func putUpdate(transaction *bbolt.Tx, key []byte, previous, next *createdUpdate) error {
-	if next == nil || (previous != nil && previous.Digest == next.Digest) {
+// putUpdates makes bucket hold exactly those updates that are not nil. Each has a nested bucket under its digest, and so
+// is written once: bbolt rewrites all values of a page if one changes.
+func putUpdates(bucket *bbolt.Bucket, updates ...*outbox.Update) error {
+	updates = slices.DeleteFunc(updates, func(update *outbox.Update) bool { return update == nil })
+	var obsoleteKeys [][]byte
+	err := bucket.ForEachBucket(func(key []byte) error {
+		if !slices.ContainsFunc(updates, func(update *outbox.Update) bool { return bytes.Equal(key, update.Digest[:]) }) {
+			obsoleteKeys = append(obsoleteKeys, slices.Clone(key))
+		}
 		return nil
+	})
+	for _, key := range obsoleteKeys {
+		err = errors.Join(err, bucket.DeleteBucket(key))
 	}
-	return transaction.Bucket(updateBucket).Put(key, next.content)
+	for _, update := range updates {
+		if bucket.Bucket(update.Digest[:]) == nil {
+			own, createError := bucket.CreateBucket(update.Digest[:])
+			if createError != nil {
+				return createError
+			}
+			err = errors.Join(err, own.Put(currentKey, update.Content))
+		}
+	}
+	return errors.Join(err, bucket.Delete(currentKey), bucket.Delete(savedKey))
 }
 
 // isCommitAbsent reports whether writeState certainly did not store next when it failed with cause. A lock timeout

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/member/outbox"
 )
 
 func TestFullDiskCountsAsNoCommitOnlyIfTheFileLacksTheState(t *testing.T) {
@@ -13,12 +15,12 @@ func TestFullDiskCountsAsNoCommitOnlyIfTheFileLacksTheState(t *testing.T) {
 	require.NoError(t, createDatabase(directory, *previous))
 	require.True(t, isCommitAbsent(directory, next, syscall.ENOSPC))
 	require.False(t, isCommitAbsent(directory, next, syscall.EIO))
-	require.NoError(t, writeState(directory, previous, next, nil)) // As if only the last fsync had failed.
+	require.NoError(t, writeState(directory, next, nil)) // As if only the last fsync had failed.
 	require.False(t, isCommitAbsent(directory, next, syscall.ENOSPC))
 }
 
 func TestFlippedBitNeverChangesTheState(t *testing.T) {
-	expected := &state{Generation: 7, Run: runState{LastSavedRound: 3, Update: &createdUpdate{Round: 3, LevelValue: 0.25}}}
+	expected := &state{Generation: 7, Run: runState{Account: outbox.Account{LastSavedRound: 3, Update: &outbox.Update{Round: 3, LevelValue: 0.25}}}}
 	content, err := encodeState(expected)
 	require.NoError(t, err)
 	actual, err := decodeState(content)

@@ -13,6 +13,7 @@ import (
 	"sparsemerge/internal/client/schedule"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/sparsify"
+	"sparsemerge/internal/member/outbox"
 )
 
 // DeltaRequest submits the file at a task's ResultPath.
@@ -139,30 +140,20 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	if err != nil {
 		return err
 	}
-	next, plan := *a.state.Load(), task.Descriptor.Plan
-	next.Run.AcceptedSequence, a.stepSeconds = task.Sequence, request.StepSeconds
-	next.Run.DataWeight = request.DataWeight
+	next := *a.state.Load()
+	next.Run.DataWeight, a.stepSeconds = request.DataWeight, request.StepSeconds
 	next.Run.AcceptedDelta = &deltaIdentity{Round: request.Round, StepCount: request.StepCount, Scale: request.Scale, Checksum: checksum}
 	next.advanceMark(protocol.StateMark{PrivacySequence: privacySequence})
 	next.AdoptedPrivacyCount = 0 // The ledger has accounted for them.
+	change, needsUpdate := next.Run.AcceptDelta(&task.Descriptor, request.StepCount, getDemand(a.view.Load(), &task.Descriptor))
 	record := LedgerRecord{
-		Event: EventAccepted, Run: run.ID, Round: request.Round, Sequence: task.Sequence, StepCount: request.StepCount,
-		Decay: next.Run.takeDecay(plan, request.StepCount), Gain: plan.Gain * plan.Anneal,
+		Event: EventAccepted, Run: run.ID, Round: request.Round, Sequence: task.Sequence, StepCount: request.StepCount, Decay: change.Decay, Gain: change.Gain,
 	}
 	var update *updateRequest
-	if view := a.view.Load(); next.Run.LastUpdateRound < request.Round {
-		switch {
-		case view != nil && (view.Run != run.ID || view.Version != task.Descriptor.BaseVersion || !view.RoundOpen):
-			next.Run.MissedCount++
-		case view != nil && view.Member.IsStandby:
-			next.Run.StandbyRound = request.Round
-			next.Run.MissedCount++
-		default:
-			update = &updateRequest{&task.Descriptor, task.Weight}
-		}
+	if needsUpdate {
+		update = &updateRequest{&task.Descriptor, task.Weight}
 	}
-	change := residualChange{changeHeader: changeHeader{Decay: record.Decay, Gain: record.Gain, Scale: request.Scale}, delta: delta}
-	if err := a.changeResidual(&next.Run, residual, change, update); errors.Is(err, sparsify.ErrNotFinite) {
+	if err := a.changeResidual(&next.Run, residual, newResidualChange(change, delta, request.Scale), update); errors.Is(err, sparsify.ErrNotFinite) {
 		return protocol.NewRefusal(protocol.CodeMalformed, "%v; the residual is unchanged", err)
 	} else if err != nil {
 		return err
@@ -190,6 +181,18 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 		return a.writeStartFile(task.Descriptor.BaseVersion, request.Round)
 	}
 	return nil
+}
+
+// getDemand takes a nil view.
+func getDemand(view *timedView, round *protocol.Descriptor) outbox.Demand {
+	switch {
+	case view == nil:
+	case view.Run != round.Run || view.Version != round.BaseVersion || !view.RoundOpen:
+		return outbox.DemandNone
+	case view.Member.IsStandby:
+		return outbox.DemandStandby
+	}
+	return outbox.DemandUpdate
 }
 
 func openDelta(path string, parameterCount int, isInt8 bool) (*os.File, error) {

@@ -98,7 +98,7 @@ func (a *agent) applyRestrictions() error {
 	}
 	next := *a.state.Load()
 	discardReason, err := getDiscardReason(a.directory, next.Exclusions)
-	if err != nil || discardReason == "" || next.Run.getOutbox() != nil {
+	if err != nil || discardReason == "" || next.Run.GetOutbox() != nil {
 		return err
 	}
 	var records []LedgerRecord
@@ -109,7 +109,8 @@ func (a *agent) applyRestrictions() error {
 	if task := next.Run.getOpenTask(); task != nil {
 		next.Run.DiscardedTaskRound = task.Descriptor.Round
 	}
-	next.Run.Residual, next.Run.Update, next.Run.Task, next.Exclusions.IsDiscardDue = nil, nil, nil, false
+	next.Run.ClearMass()
+	next.Run.Residual, next.Run.Task, next.Exclusions.IsDiscardDue = nil, nil, false
 	next.advanceMark() // A restore cannot bring the residual back.
 	a.discardCount.Add(1)
 	if err := a.commitState("discard", next, records...); err != nil {

@@ -174,7 +174,7 @@ func (a *agent) downloadView(ctx context.Context, view *timedView) error {
 
 // isBehind reports whether the cluster has saved an update of this member that the state does not account for.
 func (s *state) isBehind(view *timedView) bool {
-	savedRound, outbox := view.Member.LastSavedRound, s.Run.getOutbox()
+	savedRound, outbox := view.Member.LastSavedRound, s.Run.GetOutbox()
 	return savedRound > s.Run.LastSavedRound && (outbox == nil || outbox.Round != savedRound)
 }
 

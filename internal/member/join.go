@@ -178,7 +178,7 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 // outcome from the cluster, and returns an update that was not saved to the residual.
 func submitOutbox(ctx context.Context, cluster *client.Client, directory string, key ed25519.PrivateKey) {
 	current, err := readState(directory)
-	if err != nil || current.Run.getOutbox() == nil {
+	if err != nil || current.Run.GetOutbox() == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
@@ -198,11 +198,11 @@ func submitOutbox(ctx context.Context, cluster *client.Client, directory string,
 	case outbox == nil || stopped.listMissingMarks() != nil:
 	case stopped.selectUpload(view) != nil && !stopped.isSendingBlocked():
 		next.Run.IsOutboxUnsent = false
-		if writeState(directory, current, &next, nil) == nil {
-			_, _, _ = cluster.SubmitUpdate(ctx, view.Run, outbox.content)
+		if writeState(directory, &next, nil) == nil {
+			_, _, _ = cluster.SubmitUpdate(ctx, view.Run, outbox.Content)
 		}
 	case next.Run.IsOutboxUnsent && view.Member.LastSavedRound < outbox.Round: // It cannot be sent after the rotation.
 		record := next.Run.retractOutbox()
-		_ = writeState(directory, current, &next, []LedgerRecord{record})
+		_ = writeState(directory, &next, []LedgerRecord{record})
 	}
 }

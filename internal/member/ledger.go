@@ -86,7 +86,7 @@ func ReadLedger(directory string) (ledger Ledger, err error) {
 		if ledger.Residual, err = loadResidual(filepath.Join(directory, tensorDirectoryName), run); err != nil || run.Update == nil {
 			return err
 		}
-		entries, err := run.Update.getEntries(run.ParameterCount)
+		entries, err := decodeStoredUpdate(run.Update, run.ParameterCount)
 		sparsify.SubtractEntries(ledger.Residual, 0, entries, run.Update.LevelValue)
 		if !run.Update.IsSaved {
 			sparsify.SubtractEntries(ledger.Outbox, 0, entries, -run.Update.LevelValue)

@@ -122,7 +122,7 @@ func disownPrivacyMarks(ctx context.Context, cluster *client.Client, directory s
 	}
 	next.AdoptedPrivacyCount, next.ForeignPrivacyCount = 0, next.PrivacySequence-ownSequence
 	next.ForeignRun, next.ForeignSavedRound = view.Run, view.Member.LastSavedRound
-	return writeState(directory, current, &next, nil)
+	return writeState(directory, &next, nil)
 }
 
 // UpdateEntries is the content of a signed update, as the operator can read it. Round is 0 if there is no update.
@@ -135,11 +135,11 @@ type UpdateEntries struct {
 // getUpdateEntries returns the current or last saved update.
 func (a *agent) getUpdateEntries() (UpdateEntries, error) {
 	run := &a.state.Load().Run
-	update := run.getLastUpdate()
+	update := run.GetLastUpdate()
 	if update == nil {
 		return UpdateEntries{}, nil
 	}
-	entries, err := update.getEntries(run.ParameterCount)
+	entries, err := decodeStoredUpdate(update, run.ParameterCount)
 	if err != nil {
 		return UpdateEntries{}, err
 	}

@@ -172,8 +172,8 @@ func (a *agent) getReadiness() protocol.Readiness {
 	if refusal, _ := a.findRefusal(view); refusal != nil && view != nil && view.Run == run.ID {
 		return protocol.ReadinessIdle
 	}
-	if outbox := run.getOutbox(); outbox != nil {
-		if outbox.isSignedWith(a.key) && !a.isScanPending() { // A scan can take hours.
+	if outbox := run.GetOutbox(); outbox != nil {
+		if isSignedWith(outbox, a.key) && !a.isScanPending() { // A scan can take hours.
 			return protocol.ReadinessReady
 		}
 		return protocol.ReadinessIdle

@@ -123,13 +123,13 @@ func (a *agent) recoverResidual() (*sharedVector, error) {
 		run := &a.state.Load().Run
 		vector, err := a.getResidual(run)
 		if err == nil {
-			err = run.Update.checkContent()
+			err = checkUpdateContent(run.Update)
 		}
 		if !errors.Is(err, errResidualCorrupt) {
 			return vector, err
 		}
 		// The cluster may still save the outbox, which would look like a second loss if the first had dropped it.
-		if outbox := run.getOutbox(); outbox != nil {
+		if outbox := run.GetOutbox(); outbox != nil {
 			return nil, fmt.Errorf("%w; the loss is declared once the update of round %d is resolved", err, outbox.Round)
 		}
 		if err := a.declareLoss(*a.state.Load(), run.LastSavedRound, err.Error()); err != nil {
@@ -146,7 +146,8 @@ func (a *agent) declareLoss(next state, clusterSavedRound uint32, reason string)
 		next.adoptMarks(missing)
 	}
 	run.UnreportedLoss = &protocol.StateLoss{LocalSavedRound: run.LastSavedRound, ClusterSavedRound: clusterSavedRound, Generation: next.Generation}
-	run.Residual, run.Update, run.LastSavedRound = nil, nil, clusterSavedRound
+	run.ClearMass()
+	run.Residual, run.LastSavedRound = nil, clusterSavedRound
 	run.StateLossCount, run.LossGeneration = run.StateLossCount+1, next.Generation
 	next.IsRecreated = false
 	a.logger.Error("state loss: the residual is declared lost and restarts at zero; saved updates are not affected", "reason", reason)

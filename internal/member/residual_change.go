@@ -11,6 +11,7 @@ import (
 	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/learning/recipe"
 	"sparsemerge/internal/learning/sparsify"
+	"sparsemerge/internal/member/outbox"
 )
 
 // residualChange sets residual = Decay*(residual - update) + Gain*delta. Without a delta it only subtracts the update.
@@ -27,6 +28,15 @@ type changeHeader struct {
 	Scale      float32
 	UpdateSize uint32
 	LevelValue float64
+}
+
+// newResidualChange takes a nil delta for a change without one.
+func newResidualChange(change outbox.Change, delta io.ReaderAt, scale float32) residualChange {
+	result := residualChange{changeHeader: changeHeader{Decay: change.Decay, Gain: change.Gain, Scale: scale}, delta: delta}
+	if saved := change.Saved; saved != nil {
+		result.update, result.UpdateSize, result.LevelValue = saved.Content, uint32(len(saved.Content)), saved.LevelValue
+	}
+	return result
 }
 
 // applyChange changes values in place. After an error their content is undefined.

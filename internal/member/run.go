@@ -73,7 +73,7 @@ func (a *agent) enterRun(ctx context.Context, view *timedView) error {
 		return fmt.Errorf("the cluster offers run %s, which this member has already left for a later run; "+
 			"tell the operator that the cluster was rolled back", view.Run)
 	}
-	if outbox := current.Run.getOutbox(); outbox != nil {
+	if outbox := current.Run.GetOutbox(); outbox != nil {
 		// A conclusive refusal means that the cluster no longer has that round.
 		if err := a.resolveByManifest(ctx, outbox); err != nil && protocol.GetCode(err) == "" {
 			return err

@@ -48,7 +48,7 @@ func (a *agent) createStartPoint(held *heldVersion, hasStepAhead bool) (start *s
 		}
 		if update := a.state.Load().Run.Update; update != nil && update.Round <= held.Number && (update.IsSaved || update.Round == a.view.Load().Member.LastSavedRound) {
 			start.levelValue = update.LevelValue
-			start.entries, err = decodeEntries(update.content, run.ParameterCount)
+			start.entries, err = decodeEntries(update.Content, run.ParameterCount)
 		}
 	}
 	if err != nil || !start.weights.addReader() {

@@ -5,13 +5,10 @@ import (
 	"time"
 
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/recipe"
+	"sparsemerge/internal/member/outbox"
 )
 
 // state is the agent's durable state. A committed state is immutable, including what its pointers refer to.
-//
-// The residual is Run.Residual minus Run.Update. Only a saved update is ever subtracted from Run.Residual, so returning
-// an unsaved one just drops Run.Update, which is exact. A new update is created only after the last one is resolved.
 type state struct {
 	Run runState `json:"run"`
 	// RetiredRuns are never entered again.
@@ -47,26 +44,12 @@ type runState struct {
 	CoordinateMap  protocol.BlobReference `json:"coordinate_map,omitzero"`
 
 	// Version is the high-water mark: no older version is accepted.
-	Version          *heldVersion    `json:"version,omitempty"`
-	Task             *issuedTask     `json:"task,omitempty"`
-	AcceptedSequence uint64          `json:"accepted_sequence"`
-	AcceptedDelta    *deltaIdentity  `json:"accepted_delta,omitempty"` // of AcceptedSequence; nil before release 0.5.0
-	Residual         *storedResidual `json:"residual,omitempty"`       // nil: all zeros
-	Update           *createdUpdate  `json:"update,omitempty"`
-	LastUpdateRound  uint32          `json:"last_update_round"`
-	LastSavedRound   uint32          `json:"last_saved_round"`
-	// StandbyRound is the round of the last delta if the member was on standby, until an update is taken.
-	StandbyRound uint32 `json:"standby_round,omitzero"`
-	// IsOutboxUnsent holds from the creation of the outbox until an upload is about to send its last byte.
-	IsOutboxUnsent bool `json:"is_outbox_unsent,omitzero"`
-	// SavedUpdate is the last saved update that Update has held. It is only reported.
-	SavedUpdate *createdUpdate `json:"saved_update,omitempty"`
-	// SavedSequence is the Sequence of the last saved update.
-	SavedSequence uint64 `json:"saved_sequence"`
-	// IsDecayDue holds from a saved update until a delta decays the residual.
-	IsDecayDue bool `json:"is_decay_due"`
-	// DeltaProgress is the run's progress in the round of the last delta.
-	DeltaProgress float64 `json:"delta_progress,omitzero"`
+	Version       *heldVersion   `json:"version,omitempty"`
+	Task          *issuedTask    `json:"task,omitempty"`
+	AcceptedDelta *deltaIdentity `json:"accepted_delta,omitempty"` // of AcceptedSequence; nil before release 0.5.0
+	// Residual is the stored vector of Account, or nil for all zeros.
+	Residual *storedResidual `json:"residual,omitempty"`
+	outbox.Account
 	// DataWeight is that of the last DeltaRequest.
 	DataWeight float32 `json:"data_weight,omitzero"`
 
@@ -76,8 +59,6 @@ type runState struct {
 	// RefusedDisclosures are those of the last view, if the policy refused it.
 	RefusedDisclosures []protocol.Disclosure `json:"refused_disclosures,omitempty"`
 
-	SavedCount     int                 `json:"saved_count"`
-	MissedCount    int                 `json:"missed_count"`
 	StateLossCount int                 `json:"state_loss_count"`
 	UnreportedLoss *protocol.StateLoss `json:"unreported_loss,omitempty"`
 	// LossGeneration is the state's Generation after the last declared loss.
@@ -95,22 +76,6 @@ type issuedTask struct {
 	IsStandby   bool   `json:"is_standby,omitzero"`
 }
 
-// getOutbox returns the update whose outcome is unknown, or nil.
-func (r *runState) getOutbox() *createdUpdate {
-	if r.Update == nil || r.Update.IsSaved {
-		return nil
-	}
-	return r.Update
-}
-
-// getLastUpdate returns the outbox or the last saved update, or nil if the state has neither.
-func (r *runState) getLastUpdate() *createdUpdate {
-	if r.Update == nil && r.SavedUpdate != nil && r.SavedUpdate.Round == r.LastSavedRound {
-		return r.SavedUpdate
-	}
-	return r.Update
-}
-
 // getOpenTask returns the task whose delta has not been accepted, or nil.
 func (r *runState) getOpenTask() *issuedTask {
 	if r.Task == nil || r.Task.Sequence <= r.AcceptedSequence {
@@ -121,30 +86,12 @@ func (r *runState) getOpenTask() *issuedTask {
 
 // isDeltaUnsent reports whether the last delta is in the residual, but in neither the outbox nor a saved update.
 func (r *runState) isDeltaUnsent() bool {
-	return r.Residual != nil && r.SavedSequence < r.AcceptedSequence && (r.Update == nil || r.Update.Sequence < r.AcceptedSequence)
-}
-
-// hasStandbyDelta reports whether the residual has the delta of round, and only a call for substitutes would send it.
-func (r *runState) hasStandbyDelta(round uint32) bool {
-	return r.Residual != nil && r.StandbyRound == round
+	return r.Residual != nil && r.IsLastDeltaUnsent()
 }
 
 // hasStepAhead reports whether the start point differs from the version.
 func (r *runState) hasStepAhead() bool {
 	return r.Residual != nil && r.Task != nil && r.Task.Descriptor.Plan.StepAhead != 0
-}
-
-// takeDecay returns the decay that applies to the next delta. The stored residual still contains the outbox, which must
-// not decay, so a decay waits until that is resolved. A delta without steps after an empty round only resends the residual,
-// and does not decay it, or the member would soon have nothing to send.
-func (r *runState) takeDecay(plan recipe.Plan, stepCount int) float64 {
-	isResend := stepCount == 0 && r.DeltaProgress == r.Task.Descriptor.Progress
-	r.DeltaProgress = r.Task.Descriptor.Progress
-	if r.getOutbox() != nil || (!r.IsDecayDue && (isResend || (plan.DecaysAfterSave && plan.Decay > 0))) {
-		return 1
-	}
-	r.IsDecayDue = false
-	return plan.Decay
 }
 
 // fileKind is the first part of the name of a file in the tensor directory.

@@ -118,10 +118,10 @@ func describeState(directory string, loaded Config, current *state) Status {
 	if task := run.getOpenTask(); task != nil {
 		status.TaskID = formatTaskID(run.ID, task.Descriptor.Round, task.Sequence)
 	}
-	if update := run.getLastUpdate(); update != nil {
-		status.UpdateBytes = len(update.content)
+	if update := run.GetLastUpdate(); update != nil {
+		status.UpdateBytes = len(update.Content)
 	}
-	if outbox := run.getOutbox(); outbox != nil {
+	if outbox := run.GetOutbox(); outbox != nil {
 		status.OutboxRound = outbox.Round
 	}
 	return status

@@ -108,7 +108,7 @@ func (a *agent) describeTask(view *timedView, current *state, mode TrainerMode) 
 	if mode == ModePipelined && view.Round != nil && schedule.IsPipelined(view.Round) {
 		lag = run.getTaskLagLimit(view.Round.Round)
 	}
-	if a.isOutsideWindow() || !a.isCurrent(run, view, lag) || !a.hasSpecification(run) || run.getOutbox() != nil {
+	if a.isOutsideWindow() || !a.isCurrent(run, view, lag) || !a.hasSpecification(run) || run.GetOutbox() != nil {
 		return nil
 	}
 	task := &Task{
@@ -129,7 +129,7 @@ func (a *agent) describeTask(view *timedView, current *state, mode TrainerMode) 
 	}
 	if view.RunState != protocol.RunFinished {
 		// With at most one delta after the recorded mark, an old copy cannot overtake the original's generation.
-		if !isRoundAvailable(run, view) || run.hasStandbyDelta(view.Round.Round) || a.isMarkUnrecorded(current) {
+		if !isRoundAvailable(run, view) || run.StandbyRound == view.Round.Round || a.isMarkUnrecorded(current) {
 			return nil
 		}
 		task.ID, task.State, task.Round = formatTaskID(run.ID, view.Round.Round, task.Sequence), TaskTrain, view.Round.Round
@@ -175,7 +175,7 @@ func (a *agent) issueTask(previousID string, mode TrainerMode) (*Task, error) {
 		return nil, cmp.Or(err, refusal.convertToError())
 	}
 	run := &current.Run
-	if run.getOutbox() != nil && run.IsOutboxUnsent { // After an abandoned scan, only a discard request returns it.
+	if run.GetOutbox() != nil && run.IsOutboxUnsent { // After an abandoned scan, only a discard request returns it.
 		return nil, a.convertAbandonedScan()
 	}
 	task := a.describeTask(view, current, mode)

@@ -12,35 +12,22 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/sparsify"
+	"sparsemerge/internal/member/outbox"
 )
 
-// createdUpdate is a signed update that was taken from the stored residual. It is the outbox until IsSaved.
-type createdUpdate struct {
-	Round      uint32        `json:"round"`
-	Digest     digest.Digest `json:"digest"`
-	LevelValue float64       `json:"level_value"`
-	IsSaved    bool          `json:"is_saved"`
-	// Sequence is that of the last delta in the residual at that time.
-	Sequence uint64 `json:"sequence"`
-	// Terms are absent in an update of a release before 0.5.0.
-	Terms protocol.RoundTerms `json:"terms,omitzero"`
-
-	content []byte // stored under its own key
-}
-
-// checkContent accepts a nil update.
-func (u *createdUpdate) checkContent() error {
-	if u != nil && digest.ComputeSHA256(u.content) != u.Digest {
-		return fmt.Errorf("%w: the update of round %d does not have digest %s", errResidualCorrupt, u.Round, u.Digest)
+// checkUpdateContent accepts a nil update.
+func checkUpdateContent(update *outbox.Update) error {
+	if update != nil && digest.ComputeSHA256(update.Content) != update.Digest {
+		return fmt.Errorf("%w: the update of round %d does not have digest %s", errResidualCorrupt, update.Round, update.Digest)
 	}
 	return nil
 }
 
-func (u *createdUpdate) getEntries(parameterCount int) (codec.Entries, error) {
-	if err := u.checkContent(); err != nil {
+func decodeStoredUpdate(update *outbox.Update, parameterCount int) (codec.Entries, error) {
+	if err := checkUpdateContent(update); err != nil {
 		return codec.Entries{}, err
 	}
-	return decodeEntries(u.content, parameterCount)
+	return decodeEntries(update.Content, parameterCount)
 }
 
 // decodeEntries returns the entries of a signed update, or none if content is empty.
@@ -58,16 +45,9 @@ type updateRequest struct {
 	weight     uint32
 }
 
-// changeResidual subtracts a saved run.Update from the residual, applies change and stores the result in run, which the
-// caller commits. With a request, which needs an empty outbox, it takes a new update while the disk is written.
+// changeResidual applies change to the residual and stores the result in run, which the caller commits. With a request,
+// it fills the outbox while the disk is written.
 func (a *agent) changeResidual(run *runState, residual *sharedVector, change residualChange, request *updateRequest) error {
-	if outbox := run.getOutbox(); outbox != nil && request != nil {
-		return fmt.Errorf("the update of round %d is unresolved, so round %d gets none", outbox.Round, request.descriptor.Round)
-	}
-	if update := run.Update; update != nil && update.IsSaved {
-		change.update, change.UpdateSize, change.LevelValue = update.content, uint32(len(update.content)), update.LevelValue
-		run.Update = nil
-	}
 	var group errgroup.Group
 	values := residual.values
 	if change.update != nil || change.delta != nil {
@@ -80,29 +60,28 @@ func (a *agent) changeResidual(run *runState, residual *sharedVector, change res
 			return err
 		})
 	}
-	var err error
-	if request != nil {
-		run.Update, err = a.createUpdate(run, values, request)
-		if run.StandbyRound == request.descriptor.Round { // The outcome of this update decides.
-			run.MissedCount--
-		}
-		run.LastUpdateRound, run.StandbyRound, run.IsOutboxUnsent = request.descriptor.Round, 0, true
+	if request == nil {
+		return group.Wait()
 	}
-	return errors.Join(err, group.Wait())
+	update, err := a.createUpdate(run, values, request)
+	if err := errors.Join(err, group.Wait()); err != nil {
+		return err
+	}
+	return run.FillOutbox(update)
 }
 
-func (a *agent) createUpdate(run *runState, residual []float32, request *updateRequest) (*createdUpdate, error) {
+func (a *agent) createUpdate(run *runState, residual []float32, request *updateRequest) (outbox.Update, error) {
 	descriptor, weight := request.descriptor, request.weight
 	partitioning, err := codec.NewPartitioning(run.ParameterCount)
 	if err != nil {
-		return nil, err
+		return outbox.Update{}, err
 	}
 	random := rand.New(rand.NewPCG(uint64(run.Member), uint64(descriptor.Round)))
 	plan := descriptor.Plan
 	plan.ByteLimit = a.planner.PlanByteLimit(descriptor)
 	built, err := sparsify.BuildUpdate(partitioning, residual, plan, weight, random)
 	if err != nil {
-		return nil, fmt.Errorf("build the update of round %d: %w", descriptor.Round, err)
+		return outbox.Update{}, fmt.Errorf("build the update of round %d: %w", descriptor.Round, err)
 	}
 	header := protocol.UpdateHeader{
 		Run: run.ID, Member: run.Member, Round: descriptor.Round, PreviousRound: run.LastSavedRound, Weight: weight,
@@ -112,8 +91,8 @@ func (a *agent) createUpdate(run *runState, residual []float32, request *updateR
 		header.StepSeconds = a.stepSeconds
 	}
 	content, err := protocol.SignUpdate(a.key, header, built.Payload)
-	return &createdUpdate{
+	return outbox.Update{
 		Round: descriptor.Round, Digest: digest.ComputeSHA256(content), LevelValue: sparsify.GetLevelValue(descriptor.Plan, weight),
-		Sequence: run.AcceptedSequence, Terms: descriptor.GetTerms(), content: content,
+		Terms: descriptor.GetTerms(), Content: content,
 	}, err
 }

@@ -13,10 +13,10 @@ const recentDeltaRoundCount = 4
 // a recent delta sends only after a miss, and such members are fewer than a quorum, so a run cannot advance without training.
 func (a *agent) isUpdateUseful(current *state, view *timedView) bool {
 	run := &current.Run
-	if run.getOutbox() != nil || run.Residual == nil || !isRoundAvailable(run, view) || view.Member.IsStandby || !a.isCurrent(run, view, schedule.MaximumSlowLag) {
+	if run.GetOutbox() != nil || run.Residual == nil || !isRoundAvailable(run, view) || view.Member.IsStandby || !a.isCurrent(run, view, schedule.MaximumSlowLag) {
 		return false
 	}
-	if run.hasStandbyDelta(view.Round.Round) {
+	if run.StandbyRound == view.Round.Round {
 		return true
 	}
 	if !a.trainer.isTraining() || a.isOutsideWindow() {
@@ -59,7 +59,7 @@ func (a *agent) fillOutbox(view *timedView) error {
 	if !a.isUpdateUseful(current, view) {
 		return nil
 	}
-	if delay := a.planner.PlanUpload(view.View, time.Since(view.receiveTime)); delay > 0 && !current.Run.hasStandbyDelta(view.Round.Round) {
+	if delay := a.planner.PlanUpload(view.View, time.Since(view.receiveTime)); delay > 0 && current.Run.StandbyRound != view.Round.Round {
 		a.updateTimer.Reset(delay)
 		return nil
 	}
@@ -75,7 +75,7 @@ func (a *agent) fillOutbox(view *timedView) error {
 	if err != nil || next.Run.Residual == nil {
 		return err
 	}
-	if err := a.changeResidual(&next.Run, residual, residualChange{}, &updateRequest{view.Round, view.Member.Weight}); err != nil {
+	if err := a.changeResidual(&next.Run, residual, newResidualChange(next.Run.TakeSavedUpdate(), nil, 0), &updateRequest{view.Round, view.Member.Weight}); err != nil {
 		return err
 	}
 	update := next.Run.Update

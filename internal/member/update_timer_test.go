@@ -9,6 +9,7 @@ import (
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/member/outbox"
 )
 
 func TestWaitingTrainerGetsItsTaskBeforeAnUpdateIsTaken(t *testing.T) {
@@ -28,7 +29,7 @@ func TestWaitingTrainerGetsItsTaskBeforeAnUpdateIsTaken(t *testing.T) {
 		view.Member.Weight = 1
 		held := &heldVersion{Number: test.heldVersion, Manifest: digest.Digest{byte(test.heldVersion)}}
 		task := &issuedTask{Descriptor: protocol.Descriptor{Round: test.taskRound}}
-		current := &state{Run: runState{Version: held, Task: task, Residual: new(storedResidual), LastUpdateRound: 5}}
+		current := &state{Run: runState{Version: held, Task: task, Residual: new(storedResidual), Account: outbox.Account{LastUpdateRound: 5}}}
 		a := &agent{tensorDirectory: t.TempDir()}
 		for _, path := range []string{a.getSpecificationPath(&current.Run), a.getPath(&current.Run, kindVersion, uint64(held.Number))} {
 			require.NoError(t, os.WriteFile(path, nil, 0o600))
@@ -53,7 +54,7 @@ func TestPrivateRoundGetsAnUpdateWithoutADeltaOnlyDuringAStepThatFollowsATimeout
 		}}
 		view.Member.Weight, view.Member.ExpiredReservations, view.Round.Privacy.Epsilon = 1, test.expiredCount, test.epsilon
 		held := &heldVersion{Number: 5}
-		current := &state{Run: runState{Version: held, Residual: new(storedResidual), AcceptedSequence: 1}}
+		current := &state{Run: runState{Version: held, Residual: new(storedResidual), Account: outbox.Account{AcceptedSequence: 1}}}
 		if test.hasTask {
 			current.Run.Task = &issuedTask{Sequence: 2}
 		}
