@@ -25,10 +25,12 @@ The screening then read them all again, one after the other.
 ## Failures
 
 - **Late.** A session is late if it has failed, or if its silence exceeds 0.6 s or the age of its oldest unmerged update 1 s, plus twice the median of the other sessions.
-  So a load that slows all sessions, or the leader, duplicates nothing. Only 3 s without any progress is late whatever the others do. The check runs while the round is open,
+  So a load that slows all sessions, or the leader, duplicates nothing. Only 3 s of silence and 10 s without progress are late whatever the others do. The check runs while the round is open,
   so most replacements end before the close. The late session keeps running, and the first result of each partition wins.
 - **Replacement.** The partitions are divided among the aggregators that have not had them and are not half-way to late themselves, as the rest of a lost region is. The leader is the last choice,
   and hands its partitions on when it lags and an aggregator is back.
+- **Cascades.** In the first version, a lost lease or a refused read ended a session, a replacement had the same timeouts, and 3 s without progress sufficed. On a starved host, one round then had over 20 reassignments in 10 s.
+  Now a session waits for its lease, reads are repeated for 3 s, and each replacement has four times its predecessor's lag timeout.
 - **Flapping.** From its second late merge on, an aggregator gets nothing for 15 s, doubling up to 4 minutes. That is ignored if it affects most of three or more.
 - **Wrong.** Only the total checksum is recorded. On a mismatch, each range moves to the next aggregator, and then only the partitions with two different results move again, divided among all.
   The leader used to merge range after range itself, which would now take up to 30 s. An aggregator with a wrong result is excluded for an hour or until it restarts.

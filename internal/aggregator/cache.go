@@ -60,10 +60,15 @@ func (c *downloadCache) applyReply(previous shard.CacheState, reply shard.Heartb
 		c.discardGrants()
 	}
 	if index := reply.NewestIndex; index != nil {
-		c.grants.Load().blobs.Add(index.Digest, *index)
+		if isKnown, _ := c.grants.Load().blobs.ContainsOrAdd(index.Digest, *index); isKnown {
+			return
+		}
 		go func() {
+			startTime := time.Now()
 			if err := c.fillBlob(*index); err != nil {
 				c.config.Logger.Warn("the cache could not fetch the newest blob", "error", err)
+			} else {
+				c.config.Logger.Info("cache filled", "bytes", index.Size, "seconds", time.Since(startTime).Seconds())
 			}
 		}()
 	}

@@ -24,7 +24,7 @@ import (
 // regions, and its queue stays below the delay after which a second store is asked.
 const windowSize, windowLength = 16 << 20, 64
 
-// ServeSession serves shard.RouteMerge until the session ends or hasLease is false. The caller admits only coordinators.
+// ServeSession serves shard.RouteMerge and pauses its frames while hasLease is false. The caller admits only coordinators.
 func (w *Worker) ServeSession(writer http.ResponseWriter, request *http.Request, hasLease func() bool) {
 	controller := http.NewResponseController(writer)
 	// A session lasts as long as its round. The progress frames detect a lost leader.
@@ -34,8 +34,10 @@ func (w *Worker) ServeSession(writer http.ResponseWriter, request *http.Request,
 	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	send := func(frame shard.Frame) error {
-		if !hasLease() {
-			return errors.New("the aggregator has lost its lease")
+		for !hasLease() {
+			if !wait.SleepForDuration(request.Context(), shard.ProgressInterval) {
+				return request.Context().Err()
+			}
 		}
 		if _, err := writer.Write(shard.EncodeFrame(frame)); err != nil {
 			return err

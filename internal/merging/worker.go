@@ -22,6 +22,7 @@ import (
 	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/platform/wait"
 )
 
 const (
@@ -32,6 +33,8 @@ const (
 	maximumRequestSize = 1 << 20
 	// readTimeout ends a read that no store answers.
 	readTimeout = time.Minute
+	// A read that all stores refuse is repeated for readRetryPeriod, which outlasts an election, so that its session keeps its sums.
+	readRetryPeriod, readRetryInterval = 3 * time.Second, 250 * time.Millisecond
 )
 
 // Worker is safe for concurrent use.
@@ -156,7 +159,7 @@ func readFromStores[T any](ctx context.Context, w *Worker, directory placement.D
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	request.Update = payload.Digest
-	result, err := client.FetchHedged(ctx, &w.hedger, w.listSources(directory, payload), func(ctx context.Context, address string) (result T, err error) {
+	fetch := func(ctx context.Context, address string) (result T, err error) {
 		var content []byte
 		if address == "" {
 			content, err = w.readLocalSlice(request)
@@ -167,11 +170,16 @@ func readFromStores[T any](ctx context.Context, w *Worker, directory placement.D
 			return result, err
 		}
 		return parse(content)
-	})
-	if err != nil {
-		err = fmt.Errorf("read update %s of member %d: %w", payload.Digest, payload.Member, err)
 	}
-	return result, err
+	for startTime := time.Now(); ; {
+		result, err := client.FetchHedged(ctx, &w.hedger, w.listSources(directory, payload), fetch)
+		if err == nil {
+			return result, nil
+		}
+		if time.Since(startTime) > readRetryPeriod || !wait.SleepForDuration(ctx, readRetryInterval) {
+			return result, fmt.Errorf("read update %s of member %d: %w", payload.Digest, payload.Member, err)
+		}
+	}
 }
 
 // ReadFunc returns an update that has at least the entries of payload in the assigned partitions.

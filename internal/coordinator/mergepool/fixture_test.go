@@ -92,7 +92,7 @@ func newTestCluster(t *testing.T) *testCluster {
 		},
 	})
 	// Tests of a timeout shorten it; the others must not depend on the speed of the machine.
-	cluster.pool.timeouts = timeouts{silence: waitTimeout, lag: waitTimeout, stall: waitTimeout, liveness: waitTimeout}
+	cluster.pool.timeouts = timeouts{silence: waitTimeout, lag: waitTimeout, loss: waitTimeout, stall: waitTimeout, liveness: waitTimeout}
 	return cluster
 }
 

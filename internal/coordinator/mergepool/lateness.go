@@ -6,33 +6,31 @@ import (
 	"time"
 )
 
-// outlierFactor is the multiple of the other sessions' median by which the timeouts grow. A load that slows all sessions, or
-// the leader, thus causes no duplicate work.
-const outlierFactor = 2
+const (
+	// outlierFactor is the multiple of the other sessions' median by which the timeouts grow. A load that slows all sessions,
+	// or the leader, thus causes no duplicate work.
+	outlierFactor = 2
+	// replacementFactor multiplies the lag timeout for each predecessor. A replacement starts with all updates to do, and
+	// replacing it in turn would add to the load that delays it.
+	replacementFactor = 4
+)
 
 // timeouts decide when other processes also merge a session's partitions. The session keeps running, and the first result
 // wins, so a false alarm costs only duplicate work.
 type timeouts struct {
 	// silence applies to the time without a frame, and lag to the age of the oldest request that is not done.
 	silence, lag time.Duration
-	// stall applies to the time without progress on a request, whatever the other sessions do.
-	stall time.Duration
+	// Whatever the other sessions do, loss applies to the time without a frame, and stall to that without progress on a request.
+	loss, stall time.Duration
 	// liveness is the time without a heartbeat after which an aggregator gets no new session.
 	liveness time.Duration
 }
 
-var defaultTimeouts = timeouts{silence: 600 * time.Millisecond, lag: time.Second, stall: 3 * time.Second, liveness: 3 * time.Second}
+var defaultTimeouts = timeouts{silence: 600 * time.Millisecond, lag: time.Second, loss: 3 * time.Second, stall: 10 * time.Second, liveness: 3 * time.Second}
 
 // The methods below require merge.mutex.
 
 func (s *session) isRunning() bool { return s.endTime.IsZero() }
-
-func (s *session) measureSilence(now time.Time) time.Duration {
-	if !s.isRunning() {
-		return 0
-	}
-	return now.Sub(s.frameTime)
-}
 
 // measureLag returns, for a session that has finished, the time that it took after the close.
 func (s *session) measureLag(now time.Time) time.Duration {
@@ -49,28 +47,40 @@ func (s *session) measureLag(now time.Time) time.Duration {
 
 // isLate reports whether the session has failed, or has exceeded the given share of a timeout.
 func (s *session) isLate(now time.Time, share float64) bool {
-	timeouts := s.merge.pool.timeouts
 	if !s.isRunning() {
 		return s.err != nil
 	}
-	if s.address == localAddress { // Any aggregator is preferable to the leader's link.
-		return s.measureLag(now) > timeouts.lag
+	timeouts, silence, lag := s.merge.pool.timeouts, now.Sub(s.frameTime), s.measureLag(now)
+	for range min(len(s.predecessors), 3) {
+		timeouts.lag *= replacementFactor
 	}
 	exceedsTimeout := func(duration, timeout time.Duration) bool { return float64(duration) > share*float64(timeout) }
-	isOutlier := func(measure func(*session, time.Time) time.Duration, timeout time.Duration) bool {
-		duration := measure(s, now)
-		if !exceedsTimeout(duration, timeout) {
-			return false
-		}
-		var others []time.Duration
-		for _, other := range s.merge.sessions {
-			if other != s && other.err == nil && other.startTime.Equal(s.startTime) {
-				others = append(others, measure(other, now))
-			}
-		}
-		slices.Sort(others)
-		return len(others) == 0 || exceedsTimeout(duration, timeout+outlierFactor*others[(len(others)-1)/2])
+	if s.address == localAddress { // Any aggregator is preferable to the leader's link.
+		return exceedsTimeout(lag, timeouts.lag)
 	}
-	return isOutlier((*session).measureSilence, timeouts.silence) || isOutlier((*session).measureLag, timeouts.lag) ||
-		exceedsTimeout(min(s.measureLag(now), now.Sub(s.progressTime)), timeouts.stall)
+	if !exceedsTimeout(silence, timeouts.silence) && !exceedsTimeout(lag, min(timeouts.lag, timeouts.stall)) {
+		return false
+	}
+	var silences, lags []time.Duration
+	for _, other := range s.merge.sessions {
+		if other.address == s.address || other.address == localAddress || other.err != nil {
+			continue
+		}
+		if !other.isReplaced {
+			silences = append(silences, cmp.Or(other.endTime, now).Sub(other.frameTime))
+		}
+		if other.startTime.Equal(s.startTime) {
+			lags = append(lags, other.measureLag(now))
+		}
+	}
+	return exceedsTimeout(silence, min(timeouts.silence+outlierFactor*getLowerMedian(silences), timeouts.loss)) ||
+		exceedsTimeout(lag, timeouts.lag+outlierFactor*getLowerMedian(lags)) || exceedsTimeout(min(lag, now.Sub(s.progressTime)), timeouts.stall)
+}
+
+// getLowerMedian sorts durations, and returns 0 for none.
+func getLowerMedian(durations []time.Duration) time.Duration {
+	if slices.Sort(durations); len(durations) == 0 {
+		return 0
+	}
+	return durations[(len(durations)-1)/2]
 }

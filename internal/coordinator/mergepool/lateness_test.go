@@ -1,6 +1,7 @@
 package mergepool
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -24,7 +25,8 @@ func TestOnlyAnOutlierOrAStalledSessionIsLate(t *testing.T) {
 		"all silent":             {ages{2 * second, 2 * second, 2 * second}, []ages{{2 * second, 2 * second, 2 * second}}, false},
 		"slow":                   {ages{0, 0, 1250 * millisecond}, []ages{punctual, punctual}, true},
 		"all slow":               {ages{0, 0, 20 * second}, []ages{{0, 0, 15 * second}, {0, 0, 18 * second}}, false},
-		"all stalled":            {ages{0, 3100 * millisecond, 4 * second}, []ages{{0, 4 * second, 4 * second}}, true},
+		"all lost":               {ages{3100 * millisecond, 0, 0}, []ages{{frame: 4 * second}}, true},
+		"all stalled":            {ages{0, 11 * second, 11 * second}, []ages{{0, 11 * second, 11 * second}}, true},
 		"idle":                   {ages{0, time.Minute, 0}, []ages{{0, time.Minute, 0}}, false},
 	} {
 		now := time.Now()
@@ -32,7 +34,7 @@ func TestOnlyAnOutlierOrAStalledSessionIsLate(t *testing.T) {
 		for index, ages := range append([]ages{testCase.subject}, testCase.others...) {
 			m.saveTimes = append(m.saveTimes, now.Add(-ages.save))
 			m.sessions = append(m.sessions, &session{
-				merge: m, address: "aggregator:1", startTime: now.Add(-time.Hour), mergedCount: index, frameTime: now.Add(-ages.frame), progressTime: now.Add(-ages.progress),
+				merge: m, address: strconv.Itoa(index), startTime: now.Add(-time.Hour), mergedCount: index, frameTime: now.Add(-ages.frame), progressTime: now.Add(-ages.progress),
 			})
 		}
 		require.Equal(t, testCase.isLate, m.sessions[0].isLate(now, 1), name)

@@ -172,7 +172,8 @@ func (m *merge) reassignPartitions(sessions []*session, now time.Time) {
 		}
 		s.isReplaced = true
 		m.pool.registry.requestProbe(s.address)
-		m.pool.config.Logger.Warn("partitions reassigned", "job", m.jobID, "from", cmp.Or(s.address, m.pool.config.SelfAddress), "error", s.err)
+		m.pool.config.Logger.Warn("partitions reassigned", "job", m.jobID, "from", cmp.Or(s.address, m.pool.config.SelfAddress), "lag_seconds", s.measureLag(now).Seconds(),
+			"silence_seconds", now.Sub(s.frameTime).Seconds(), "error", s.err)
 		for share, part := range splitPartitions(partitions, m.loads, min(shareCount, len(candidates))) {
 			m.startSession(&session{address: candidates[share], partitions: part, predecessors: predecessors, startTime: now})
 		}

@@ -202,6 +202,7 @@ func TestMergeReassignsThePartitionsOfUnresponsiveAggregators(t *testing.T) {
 				t.Parallel()
 				cluster := newTestCluster(t)
 				cluster.pool.timeouts = defaultTimeouts
+				cluster.pool.timeouts.stall = defaultTimeouts.loss
 				faulty := cluster.startAggregators(3)[:faultyCount]
 				for _, worker := range faulty {
 					worker.interceptRequests(intercept)

@@ -21,5 +21,5 @@ func init() {
 	if err != nil {
 		log.Fatalf("%s: %v", timeoutVariable, err)
 	}
-	defaultTimeouts.silence, defaultTimeouts.lag, defaultTimeouts.stall = timeout, timeout, timeout
+	defaultTimeouts = timeouts{silence: timeout, lag: timeout, loss: timeout, stall: timeout, liveness: defaultTimeouts.liveness}
 }
