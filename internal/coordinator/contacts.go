@@ -11,6 +11,7 @@ import (
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/statistics"
+	"sparsemerge/internal/replica"
 )
 
 const (
@@ -152,7 +153,9 @@ func (c *coordinator) recordContact(ctx context.Context, member uint32, isReady 
 
 // contactRecorder is the leader's task that replicates which members are in contact.
 type contactRecorder struct {
-	*coordinator
+	machine        *machine
+	queryPeers     func(context.Context) []peerResponse
+	executeCommand func(context.Context, *round.Command, ...replica.Blob) (round.Result, error)
 	// missingSince has the time of the first of the consecutive queries in which a present member was not ready.
 	missingSince map[uint32]time.Time
 	lastQuery    time.Time

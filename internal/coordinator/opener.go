@@ -11,13 +11,16 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
+	"sparsemerge/internal/replica"
 )
 
 const preparationPollInterval = 100 * time.Millisecond
 
 // roundOpener is the leader's task that opens a round when no publication has: round 1, and the next after a pause.
 type roundOpener struct {
-	*coordinator
+	machine          *machine
+	collectReadiness func(context.Context) map[uint32]protocol.Readiness
+	executeCommand   func(context.Context, *round.Command, ...replica.Blob) (round.Result, error)
 	// preparingRun could have opened round 1 since preparationStart, and waits for its members; otherwise it is zero.
 	preparingRun     protocol.RunID
 	preparationStart time.Time

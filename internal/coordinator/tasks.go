@@ -34,7 +34,8 @@ type task struct {
 
 func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
 	publisher, follower := &publisher{coordinator: c}, c.newVersionFollower()
-	opener, contacts := &roundOpener{coordinator: c}, &contactRecorder{coordinator: c}
+	opener := &roundOpener{machine: c.machine, collectReadiness: c.collectReadiness, executeCommand: c.executeCommand}
+	contacts := &contactRecorder{machine: c.machine, queryPeers: c.queryPeers, executeCommand: c.executeCommand}
 	for _, work := range []task{
 		{name: "probe quorum", step: c.probeQuorum, getInterval: func() time.Duration { return quorumProbeInterval }},
 		{name: "count refusals", step: c.flushCounts, getInterval: func() time.Duration { return countFlushInterval }},

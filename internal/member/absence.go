@@ -49,11 +49,26 @@ func (a *agent) publishAbsence(ctx context.Context, view *timedView, reason stri
 		a.logger.Info("announcing the member's absence", "reason", reason)
 		return a.cluster.WithdrawFromRun(ctx, view.Run, protocol.Withdrawal{Reason: reason, IsTemporary: true, IsAway: true})
 	}
+	// The cluster may or may not have this update, so the member can send no other. The round must close without it.
+	if a.isReleasedOutboxWithheld() {
+		if (view.Member.Declining && !view.Member.Away) || !view.RoundOpen || view.Member.LastSavedRound > view.Version {
+			return nil
+		}
+		return a.cluster.WithdrawFromRun(ctx, view.Run, protocol.Withdrawal{Reason: "it gives up the open round", IsTemporary: true})
+	}
 	isReady := a.trainer.getReadiness() == protocol.ReadinessReady && a.getReadiness() == protocol.ReadinessReady
 	if view.Member.Declining && (isReady || !view.Member.Away) {
 		return a.cluster.RejoinRun(ctx, view.Run)
 	}
 	return nil
+}
+
+// isReleasedOutboxWithheld takes transitionMutex, because releaseOutbox may undo its commit before it unlocks.
+func (a *agent) isReleasedOutboxWithheld() bool {
+	a.transitionMutex.Lock()
+	defer a.transitionMutex.Unlock()
+	current := a.state.Load()
+	return current.Run.GetOutbox() != nil && !current.Run.IsOutboxUnsent && isOutboxWithheld(a.directory, current)
 }
 
 // announceStop also publishes a refusal, because a refused trainer stops its agent at once.

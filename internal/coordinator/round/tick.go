@@ -33,6 +33,7 @@ func (c *Tick) computeDecision(s *State, _ *Command) (decision, error) {
 		}
 		round.Elapsed = c.Elapsed
 		run.settleUpdates()
-		round.Closed = round.Closed || c.Elapsed >= round.GetDeadline() || closesEmpty || s.isCompleteWithoutDecliners(run)
+		round.Closed = round.Closed || c.Elapsed >= round.GetDeadline() || closesEmpty
+		s.closeWithoutDecliners(run)
 	}), nil
 }

@@ -42,7 +42,7 @@ func (c *Withdraw) computeDecision(s *State, _ *Command) (decision, error) {
 		if c.IsDecline && run.Round != nil {
 			run.deselectMember(c.Member)
 			run.settleUpdates()
-			run.Round.Closed = run.Round.Closed || s.isCompleteWithoutDecliners(run)
+			s.closeWithoutDecliners(run)
 		}
 		log(protocol.AuditRecord{Event: protocol.EventWithdrawn, Run: run.ID, Round: run.GetVersion() + 1, Member: c.Member, Detail: c.Reason})
 	}), nil
@@ -76,28 +76,33 @@ func (s *State) cancelWithdrawal(member uint32) {
 	}
 }
 
-// isCompleteWithoutDecliners reports whether the open round has the quorum of the members that have not declined it, or
-// those are too few to save an update. It would otherwise last until its deadline. The minimum is never lowered. Members
-// that are only away may return to the round, so it does not close empty unless another could open.
-func (s *State) isCompleteWithoutDecliners(r *Run) bool {
-	round, remainingCount, awayCount := r.Round, 0, 0
+// closeWithoutDecliners closes the open round if it has the quorum of the members that have not declined it, or those are
+// too few to save an update. It would otherwise last until its deadline. The minimum is never lowered. Members that are
+// only away may return to the round, so it does not close empty unless another could open.
+func (s *State) closeWithoutDecliners(run *Run) {
+	round, remainingCount, awayCount := run.Round, 0, 0
 	for member := range round.Roster {
-		if participant := r.Participants[member]; round.hasArrived(member) || !participant.IsDeclining {
+		if participant := run.Participants[member]; round.hasArrived(member) || !participant.IsDeclining {
 			remainingCount++
 		} else if participant.IsAway {
 			awayCount++
 		}
 	}
-	if remainingCount == len(round.Roster) {
-		return false
+	if round.Closed || remainingCount == len(round.Roster) {
+		return
 	}
-	if len(round.Saved) == 0 {
-		minimumCount := max(1, round.Descriptor.MinimumUpdates)
-		availableCount, _ := s.countRunMembers(r)
-		return remainingCount+awayCount < minimumCount || (remainingCount < minimumCount && availableCount >= r.Settings.CountRequiredMembers(false))
+	quorumCount, _ := run.Settings.ComputeQuorum(remainingCount)
+	if round.HasTimedOut() && round.countArrivedUpdates() >= quorumCount {
+		run.endPriority()
+		run.settleUpdates()
 	}
-	quorumCount, _ := r.Settings.ComputeQuorum(remainingCount)
-	return len(round.Saved) >= quorumCount && (round.Uploaders.countPrioritySlots(0) == 0 || round.HasTimedOut())
+	if len(round.Saved) > 0 {
+		round.Closed = round.Closed || (len(round.Saved) >= quorumCount && round.Uploaders.countPrioritySlots(0) == 0)
+		return
+	}
+	minimumCount := max(1, round.Descriptor.MinimumUpdates)
+	availableCount, _ := s.countRunMembers(run)
+	round.Closed = remainingCount+awayCount < minimumCount || (remainingCount < minimumCount && availableCount >= run.Settings.CountRequiredMembers(false))
 }
 
 // GetDisclosure returns the disclosure that the last run offers to member, or nil if there is no run to join.
