@@ -1,0 +1,27 @@
+# Members that keep hours
+
+**Problem.** When 4 of 8 trainers stopped cleanly, a round of 2 s lasted until its deadline of 600 s, because the quorum counted them.
+
+| Option | Result |
+| --- | --- |
+| Drop every member that is out of contact from the roster | not built: whoever can cut members off would lower the quorum and the derived `minimum_updates` |
+| A new readiness in the view request | not built: it needs the leader's polls, a rule for the open round and an audit event, which a temporary withdrawal has |
+| **A temporary withdrawal with `is_away`** | chosen |
+
+Three rules of a declined run were wrong for an absence:
+
+- A decliner loses its vote. A night shift would then be the majority that selects the result, so an absent member keeps it for 16 rounds, like a silent one.
+- A round with too few remaining members closes empty. Each restart of an agent in a small consortium would publish an empty version, so the round waits unless another shift could fill a new one.
+- A member may rejoin 16 times per version. In a run that waits for that member no version follows, so the limit applies to the announcement.
+
+A member rejoins only once it has caught up and its trainer asks for a task. Otherwise half of a consortium that returns in the morning would raise the quorum before it could contribute.
+
+## Links below `slowest_link_mbit`
+
+| Option | Result |
+| --- | --- |
+| Rounds wait for the member, as in 0.5.0 | one link slows all |
+| An upload that spans several rounds | not built: an update is bound to its round's step and partitions, which would have to be planned ahead |
+| **A smaller update, and a task for each version that arrives, up to 12 behind** | chosen: the cluster needs no rule |
+
+A long round trip must not shrink an update, so the agent subtracts twice its shortest recent small request from each upload's time.

@@ -1,0 +1,54 @@
+# Selecting the uploaders in advance
+
+**Problem.** Every member uploaded in every round, and a round saves 60%, so 40% of the uploaded bytes were stale. Four mechanisms limited the damage: [reserved slots](reserved-slots.md),
+uploads that a replica held in memory or in files, a gate in front of replication, and a grace time in every third round.
+
+**Roofline.** A round needs exactly a quorum of updates: 384 MB at 400 x 40M, where 640 MB were sent. Every byte beyond that buys only tolerance of failures.
+
+## Who may take a slot
+
+An advisory order alone fails invariant 9: members that ignore it fill the quorum before the slow ones arrive. So some update must wait. The options were compared by reasoning and in the state machine's tests.
+
+| Option | Result |
+| --- | --- |
+| Save every valid update at once, and close only when the members that are behind have arrived | not built: a round would exceed its quorum, against promise 3 |
+| Answer `stale` to a member that is not selected | not built: `stale` means that the round has closed, and a client of 0.5.0 could not substitute for a failed member |
+| Only selected members take slots until the timeout | not built: a quorum of clients that ignore the selection would wait in every round, even round 1 |
+| Each update waits for all members ahead of it in the queue | not built: one late update of 240 costs the round 10%, and at a failure rate of 0.5% that is 70% of the rounds |
+| Priority only after two misses | not built: beside members that upload at once, a slow one is saved in every third round in place of every second |
+| **Priority after one miss, but as many such members as there are spares may miss again** | chosen. It needs no rule about the sender |
+
+An update without a slot is *pending*, the state that `minimum_updates` already needed. It is replicated like any other, and a later entry saves it. A replica therefore keeps no content and proposes nothing twice.
+The price is that the uploads of clients that ignore their standby are always replicated; the gate used to drop some of them.
+
+The three sets are bitmaps, under 2.5 kB in the log for 4,000 members. Ties in the queue are broken with the round's secret key. A round robin by id would let each member compute who else is selected,
+and its period could coincide with the partition period, so that a member would never send some partitions.
+
+## Substitutes
+
+| Option | Result |
+| --- | --- |
+| Call as many as are missing | not built: the round then waits for the slowest link among them, and for another timeout if one fails |
+| **End every standby** | chosen: the fastest links win. It costs up to 35% more bytes in that round |
+| Remember each member that was late, and select another beside it | not built: at 1% failures a round, a memory of ten rounds selects 10% more |
+| **Select as many more as the largest count of late members in the last 8 rounds** | chosen: one number. It ignores rounds in which most were late, where more uploads would add to an overload |
+
+With 400 members in the state machine's tests, over 90% of the uploads are saved without failures, with 1% failing, and with a tenth falling silent. The last case needs substitutes in at most 2 of 50 rounds, the others in none.
+
+## The timeout
+
+The grace time existed because the plan knew no latency. Members now report their lead time with each view request, and the leader commits the median and the longest when one changes by a tenth.
+
+| Option | Result |
+| --- | --- |
+| A controller on the quorum's lateness | not built: members aim at the target, so the lateness is never negative and the length could only grow |
+| The duration of uploads as the replicas see it | not built: it omits the member's own work, which dominates on a loaded machine |
+| A fixed floor of 2 s | not built: one silent member would slow every short round |
+| **Reports, of which a minority's count up to 3 s or twice the median** | chosen |
+
+A client that reports nothing gets 1 s. If most members are such clients and are later than both that and the plan, the quorum is first come, first saved; the grace time used to cover that case.
+
+**A wrong guess:** that a selected member should always send from its residual, because the round counts on it. In rounds shorter than the lead time the agent then sent before the trainer had its task,
+and a run advanced four rounds for each delta. It now does so only with an unsent delta, after a miss, as a substitute, in a long step or on a slow link.
+
+The same rule now applies to a trainer with files, which used to wait for two misses: its silence would cost the round a timeout.
