@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"sparsemerge/internal/platform/wait"
 )
 
 // handshakeWaitTimeout exceeds the time after which a client tries another server.
@@ -13,7 +15,7 @@ const handshakeWaitTimeout = 5 * time.Second
 
 var errHandshakeTimeout = errors.New("newer handshakes have used all the CPU time")
 
-// handshakeStack is a wait.YieldQueue that serves the newest caller first. In arrival order, an overloaded server would
+// handshakeStack lets a few callers at a time into a wait.YieldQueue, the newest first. In arrival order, an overloaded server would
 // spend its time on handshakes that their clients have abandoned, and complete none.
 type handshakeStack struct {
 	mutex       sync.Mutex
@@ -22,7 +24,7 @@ type handshakeStack struct {
 	waiters list.List
 }
 
-func (s *handshakeStack) waitForTurn() error {
+func (s *handshakeStack) waitForTurn(queue wait.YieldQueue) error {
 	turn := make(chan error, 1)
 	s.mutex.Lock()
 	element := s.waiters.PushFront(turn)
@@ -32,7 +34,7 @@ func (s *handshakeStack) waitForTurn() error {
 	if err := <-turn; err != nil {
 		return err
 	}
-	runtime.Gosched()
+	queue.YieldProcessor()
 	s.passTurn(1)
 	return nil
 }

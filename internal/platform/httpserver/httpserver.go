@@ -39,10 +39,14 @@ func ServeNode(ctx context.Context, address string, credentials *identity.Creden
 	if err != nil {
 		return fmt.Errorf("listen on %s: %w", address, err)
 	}
-	return serveListener(ctx, newListener(socket, int(min(descriptorLimit.Cur, math.MaxInt32))), credentials, handler, logger)
+	return serveListener(ctx, socket, int(min(descriptorLimit.Cur, math.MaxInt32)), credentials, handler, logger)
 }
 
-func serveListener(ctx context.Context, listener *listener, credentials *identity.Credentials, handler http.Handler, logger *slog.Logger) error {
+func serveListener(ctx context.Context, socket net.Listener, descriptorLimit int, credentials *identity.Credentials, handler http.Handler, logger *slog.Logger) error {
+	listener, err := newListener(ctx, socket, descriptorLimit)
+	if err != nil {
+		return errors.Join(err, socket.Close())
+	}
 	ctx = context.WithValue(ctx, listenerKey{}, listener)
 	supervised := &supervisor{lifetime: ctx, handler: handler, identifyPeer: credentials.IdentifyPeer, memberQueue: listener.memberQueue}
 	server := newServer(ctx, credentials.GetServerTLS(), credentials.PublishRevocations(supervised), logger)

@@ -35,8 +35,10 @@ type listener struct {
 type listenerKey struct{}
 
 // newListener leaves a third of descriptorLimit to files and nodes.
-func newListener(inner net.Listener, descriptorLimit int) *listener {
-	return &listener{Listener: inner, memberQueue: wait.NewYieldQueue(), handshakeQueue: wait.NewYieldQueue(), connectionLimit: descriptorLimit / 3 * 2}
+func newListener(ctx context.Context, inner net.Listener, descriptorLimit int) (*listener, error) {
+	memberQueue, memberError := wait.NewYieldQueue(ctx)
+	handshakeQueue, handshakeError := wait.NewYieldQueue(ctx)
+	return &listener{Listener: inner, memberQueue: memberQueue, handshakeQueue: handshakeQueue, connectionLimit: descriptorLimit / 3 * 2}, errors.Join(memberError, handshakeError)
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -87,7 +89,7 @@ func admitHandshake(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
 	case c.isAboveLimit:
 		err = errConnectionLimit
 	default:
-		err = c.listener.newHandshakes.waitForTurn()
+		err = c.listener.newHandshakes.waitForTurn(c.listener.handshakeQueue)
 	}
 	return nil, err
 }

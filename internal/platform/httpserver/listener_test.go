@@ -9,8 +9,6 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,15 +17,16 @@ import (
 
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/tcp"
-	"sparsemerge/internal/platform/wait"
 )
 
 func TestNewestHandshakeIsServedFirstAndOldOnesExpire(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		stack, results := &handshakeStack{activeCount: 1}, make(chan string, 4)
+		openQueue := make(chan struct{})
+		close(openQueue)
 		for index := range cap(results) {
-			go func() { results <- fmt.Sprint(index, stack.waitForTurn() == nil) }()
+			go func() { results <- fmt.Sprint(index, stack.waitForTurn(openQueue) == nil) }()
 			time.Sleep(handshakeWaitTimeout * 2 / 7)
 		}
 		stack.passTurn(1)
@@ -35,25 +34,6 @@ func TestNewestHandshakeIsServedFirstAndOldOnesExpire(t *testing.T) {
 		require.Equal(t, []string{"0 false", "3 true", "2 true", "1 true"}, []string{<-results, <-results, <-results, <-results})
 		require.Zero(t, stack.activeCount)
 	})
-}
-
-func TestOtherGoroutinesRunBeforeABurstWithLowPriority(t *testing.T) {
-	const burstSize = 2000
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	ctx := wait.WithLowPriority(t.Context(), wait.NewYieldQueue())
-	var finishedCount atomic.Int32
-	var burst sync.WaitGroup
-	for range burstSize {
-		burst.Go(func() {
-			wait.YieldProcessor(ctx)
-			finishedCount.Add(1)
-		})
-	}
-	for range 10 { // Each call waits for all runnable goroutines, as each step of a Raft message does.
-		runtime.Gosched()
-	}
-	require.Less(t, finishedCount.Load(), int32(burstSize/10))
-	burst.Wait()
 }
 
 func TestMembersLeaveConnectionsToNodesAndToEachOther(t *testing.T) {
@@ -70,7 +50,7 @@ func TestMembersLeaveConnectionsToNodesAndToEachOther(t *testing.T) {
 	require.NoError(t, err)
 	shortages := make(chan bool)
 	go func() {
-		_ = serveListener(t.Context(), newListener(socket, connectionLimit*3/2), credentials, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_ = serveListener(t.Context(), socket, connectionLimit*3/2, credentials, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == "/wait" {
 				shortages <- IsShortOfConnections(request.Context())
 				<-request.Context().Done()
