@@ -19,11 +19,11 @@ func TestBackupLeavesACoordinatorThatServesItsStateButNoBlob(t *testing.T) {
 		}
 		_, _ = writer.Write([]byte("{}"))
 	})
-	_, failedSource, err := cluster.OpenBackup(t.Context())
+	_, failedSource, err := (&client.LeasingSource{Client: cluster}).OpenBackup(t.Context())
 	require.NoError(t, err)
 	_, err = failedSource.OpenBlob(t.Context(), digest.ComputeSHA256(nil))
 	require.ErrorIs(t, err, client.ErrUnreachable)
-	_, nextSource, err := cluster.OpenBackup(t.Context())
+	_, nextSource, err := (&client.LeasingSource{Client: cluster}).OpenBackup(t.Context())
 	require.NoError(t, err)
 	require.NotEqual(t, failedSource.GetCoordinators(), nextSource.GetCoordinators())
 }

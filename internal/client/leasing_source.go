@@ -2,29 +2,62 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"io"
-	"net/url"
+	"sync"
+	"time"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/wait"
 )
 
-// LeasingSource is the operator's source of versions. A plan's blobs outlast the run's retention on the replica that returned it.
+const leaseRenewalInterval = 30 * time.Second
+
+// LeasingSource is the operator's source of versions. Every replica keeps the blobs and updates that the state retained at its
+// start, so a download outlasts the run's retention and the loss of a replica.
 type LeasingSource struct {
 	*Client
-	hasLease bool
+	id       string
+	cancel   context.CancelFunc
+	renewals sync.WaitGroup
 }
 
-// GetPlan also leases the plan's blobs.
-func (s *LeasingSource) GetPlan(ctx context.Context, run protocol.RunID, version uint32, from *uint32) (protocol.DownloadPlan, error) {
-	s.hasLease = true
-	return s.requestPlan(ctx, run, version, from, url.Values{protocol.QueryLease: {"true"}})
-}
-
-// OpenDelta requests a leased delta by its digest, because the state may no longer list it.
-func (s *LeasingSource) OpenDelta(ctx context.Context, manifest protocol.Manifest) (io.ReadCloser, error) {
-	if !s.hasLease {
-		return s.Client.OpenDelta(ctx, manifest)
+// LeaseBlobs returns once a replica has granted the lease. The caller must call EndLease.
+func (c *Client) LeaseBlobs(ctx context.Context) (*LeasingSource, error) {
+	source, ignoreContent := &LeasingSource{Client: c, id: rand.Text()}, func([]byte) error { return nil }
+	ctx, source.cancel = context.WithCancel(ctx)
+	for _, address := range c.GetCoordinators() {
+		source.renewals.Go(func() {
+			// The lease on any one replica may fail, and it ends by itself.
+			for isActive := true; isActive; isActive = wait.SleepForDuration(ctx, leaseRenewalInterval) {
+				_ = c.callReplica(ctx, address, probeStallTimeout, newRequest(protocol.RouteRenewLease, source.id), ignoreContent)
+			}
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), initialStallTimeout)
+			defer cancel()
+			_ = c.callReplica(ctx, address, initialStallTimeout, newRequest(protocol.RouteEndLease, source.id), ignoreContent)
+		})
 	}
+	if err := c.callRoute(ctx, newRequest(protocol.RouteRenewLease, source.id), ignoreContent); err != nil && !errors.Is(err, ErrUnknownRoute) {
+		source.EndLease()
+		return nil, err
+	}
+	return source, nil
+}
+
+// EndLease lets the replicas delete the blobs that have expired.
+func (s *LeasingSource) EndLease() {
+	s.cancel()
+	s.renewals.Wait()
+}
+
+// OpenBackup adds the backup's blobs to the lease.
+func (s *LeasingSource) OpenBackup(ctx context.Context) (protocol.Backup, *Client, error) {
+	return s.openBackup(ctx, s.id)
+}
+
+// OpenDelta requests a delta by its digest, because the state may no longer list it.
+func (s *LeasingSource) OpenDelta(ctx context.Context, manifest protocol.Manifest) (io.ReadCloser, error) {
 	return s.openDownload(ctx, newRequest(protocol.RouteGetBlob, manifest.Delta.Digest), manifest.Delta)
 }
 

@@ -95,17 +95,19 @@ func (c *Client) ChangeMember(ctx context.Context, change protocol.MemberChange)
 
 // GetBackup returns the replicated state.
 func (c *Client) GetBackup(ctx context.Context) (protocol.Backup, error) {
-	backup, _, err := c.OpenBackup(ctx)
+	backup, _, err := c.openBackup(ctx, "")
 	return backup, err
 }
 
-// OpenBackup returns the replicated state, and a client of the only replica that keeps its blobs for OpenBlob.
-func (c *Client) OpenBackup(ctx context.Context) (backup protocol.Backup, source *Client, err error) {
+// openBackup returns the replicated state, and a client of the only replica that keeps its blobs for OpenBlob.
+func (c *Client) openBackup(ctx context.Context, leaseID string) (backup protocol.Backup, source *Client, err error) {
 	const sourceAttemptLimit = 5 // The stall timeouts add up to a minute.
+	message := newRequest(protocol.RouteBackup)
+	message.path += "?" + protocol.QueryLease + "=" + leaseID
 	err = c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
 		source = c.SelectReplica(address, sourceAttemptLimit)
 		source.config.OnFailure = c.reportFailure // The next call must not select a replica that cannot serve its blobs.
-		return c.callReplica(ctx, address, stallTimeout, newRequest(protocol.RouteBackup), func(content []byte) error { return json.Unmarshal(content, &backup) })
+		return c.callReplica(ctx, address, stallTimeout, message, func(content []byte) error { return json.Unmarshal(content, &backup) })
 	})
 	return backup, source, err
 }

@@ -1,8 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
+	"crypto/rand"
 	"slices"
-	"time"
 
 	"sparsemerge/internal/coordinator/legacy"
 	"sparsemerge/internal/coordinator/round"
@@ -10,19 +11,10 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-// backupIdleTimeout is how long the blobs of an interrupted backup or export are kept.
-const backupIdleTimeout = 5 * time.Minute
-
-func (c *coordinator) handleBackup(*apiCall) (_ any, err error) {
+func (c *coordinator) handleBackup(call *apiCall) (_ any, err error) {
 	var backup protocol.Backup
 	c.machine.readState(func(state *round.State) {
-		backup.Blobs = state.ListBlobs()
-		c.leaseBlobs(backup.Blobs)
-		if run := state.GetLastRun(); run != nil {
-			payloads, release := c.payloads.addLease(run)
-			c.backupLeases.addLease(payloads, backupIdleTimeout, release)
-			backup.Blobs = append(payloads, backup.Blobs...)
-		}
+		backup.Blobs = append(c.leaseBlobs(cmp.Or(call.request.URL.Query().Get(protocol.QueryLease), rand.Text()), state), state.ListBlobs()...)
 		backup.State, err = state.EncodeSnapshot()
 	})
 	if err != nil {

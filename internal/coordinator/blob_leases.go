@@ -1,83 +1,76 @@
 package coordinator
 
 import (
-	"slices"
+	"net/http"
 	"sync"
 	"time"
 
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 )
 
-// leaseBlobs requires the state's lock, so that it precedes any command that could drop the blobs.
-func (c *coordinator) leaseBlobs(names []digest.Digest) {
-	c.backupLeases.addLease(names, backupIdleTimeout, c.node.GetStore().PinBlobs(names...))
+// leaseTimeout ends a lease that its operator no longer renews.
+const leaseTimeout = 5 * time.Minute
+
+// handleLease creates, renews or ends a lease.
+func (c *coordinator) handleLease(call *apiCall) (any, error) {
+	if id := call.request.PathValue("id"); call.request.Method == http.MethodDelete {
+		c.leases.endLease(id)
+	} else if !c.leases.renewLease(id) {
+		c.machine.readState(func(state *round.State) { c.leaseBlobs(id, state) })
+	}
+	return acknowledged, nil
+}
+
+// leaseBlobs adds the blobs and updates of state to a lease. It requires the state's lock, so that no command drops them first.
+func (c *coordinator) leaseBlobs(id string, state *round.State) (updates []digest.Digest) {
+	c.leases.extendLease(id, c.node.GetStore().PinBlobs(state.ListBlobs()...))
+	if run := state.GetLastRun(); run != nil {
+		var release func()
+		updates, release = c.payloads.addLease(run)
+		c.leases.extendLease(id, release)
+	}
+	return updates
 }
 
 // blobLeases keeps the blobs of backups and exports in progress, which the state may no longer refer to.
 type blobLeases struct {
 	mutex  sync.Mutex
-	leases []*blobLease // oldest first
+	leases map[string]*blobLease
 }
 
-// blobLease ends once each of its blobs has been used, or none of them has been in use for its timeout.
 type blobLease struct {
-	unused    map[digest.Digest]bool
-	userCount int
-	timeout   time.Duration
-	timer     *time.Timer
-	release   func()
+	timer    *time.Timer
+	releases []func()
 }
 
-// addLease takes over release, which unpins names.
-func (l *blobLeases) addLease(names []digest.Digest, timeout time.Duration, release func()) {
-	lease := &blobLease{unused: make(map[digest.Digest]bool), timeout: timeout, release: release}
-	for _, name := range names {
-		lease.unused[name] = true
-	}
+// extendLease calls release at the end of the lease id, which it creates if necessary.
+func (l *blobLeases) extendLease(id string, release func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.leases = append(l.leases, lease)
-	lease.timer = time.AfterFunc(timeout, func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		if lease.userCount == 0 {
-			l.endLease(lease)
-		}
-	})
+	if l.leases == nil {
+		l.leases = map[string]*blobLease{}
+	}
+	if l.leases[id] == nil {
+		l.leases[id] = &blobLease{timer: time.AfterFunc(leaseTimeout, func() { l.endLease(id) })}
+	}
+	l.leases[id].releases = append(l.leases[id].releases, release)
 }
 
-// startUse renews the leases of a blob. The caller must call finish, with false if it may need the blob again.
-// A use counts only for the oldest lease, so the newest of concurrent commands keeps its blobs until all have finished.
-func (l *blobLeases) startUse(name digest.Digest) (finish func(isComplete bool)) {
+func (l *blobLeases) renewLease(id string) (exists bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var used []*blobLease
-	for _, lease := range l.leases {
-		if lease.unused[name] {
-			lease.userCount++
-			used = append(used, lease)
-		}
-	}
-	return func(isComplete bool) {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		for _, lease := range used {
-			lease.userCount--
-			lease.timer.Reset(lease.timeout)
-			if isComplete && lease.unused[name] {
-				delete(lease.unused, name)
-				isComplete = false
-			}
-			if len(lease.unused) == 0 {
-				l.endLease(lease)
-			}
-		}
-	}
+	return l.leases[id] != nil && l.leases[id].timer.Reset(leaseTimeout)
 }
 
-// endLease requires l.mutex.
-func (l *blobLeases) endLease(lease *blobLease) {
-	lease.timer.Stop()
-	lease.release()
-	l.leases = slices.DeleteFunc(l.leases, func(other *blobLease) bool { return other == lease })
+func (l *blobLeases) endLease(id string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if lease := l.leases[id]; lease != nil {
+		delete(l.leases, id)
+		lease.timer.Stop()
+		for _, release := range lease.releases {
+			release()
+		}
+	}
 }

@@ -7,32 +7,24 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"sparsemerge/internal/format/digest"
 )
 
-func TestBlobLeaseEndsWithItsLastUseOrItsTimeout(t *testing.T) {
+func TestLeaseLastsUntilItsEndOrItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var leases blobLeases
-		var isFirstReleased, isSecondReleased atomic.Bool
-		names := []digest.Digest{{1}, {2}}
-		leases.addLease(names, time.Minute, func() { isFirstReleased.Store(true) })
-		leases.addLease(names, time.Minute, func() { isSecondReleased.Store(true) })
-
-		finish := leases.startUse(names[0])
-		time.Sleep(time.Hour)
-		finish(true)
-		leases.startUse(names[1])(false)
-		require.False(t, isFirstReleased.Load(), "a slow download and a failed one")
-
-		leases.startUse(names[1])(true)
-		require.True(t, isFirstReleased.Load())
-		require.False(t, isSecondReleased.Load(), "a concurrent backup")
-
-		time.Sleep(2 * time.Minute)
-		require.True(t, isSecondReleased.Load(), "an interrupted backup")
-		leases.mutex.Lock()
-		defer leases.mutex.Unlock()
-		require.Empty(t, leases.leases)
+		var releaseCount atomic.Int32
+		for _, id := range []string{"ended", "ended", "renewed", "abandoned"} {
+			leases.extendLease(id, func() { releaseCount.Add(1) })
+		}
+		leases.endLease("ended")
+		require.EqualValues(t, 2, releaseCount.Load())
+		for range 5 {
+			time.Sleep(leaseTimeout * 2 / 3)
+			require.True(t, leases.renewLease("renewed"))
+		}
+		require.EqualValues(t, 3, releaseCount.Load())
+		require.False(t, leases.renewLease("abandoned"))
+		time.Sleep(2 * leaseTimeout)
+		require.EqualValues(t, 4, releaseCount.Load())
 	})
 }

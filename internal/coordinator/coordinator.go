@@ -61,14 +61,14 @@ type coordinator struct {
 	// isConnected is true while the latest linearizable read barrier of probeQuorum succeeded.
 	isConnected atomic.Bool
 	// wasLeader is the role at that time.
-	wasLeader    atomic.Bool
-	members      memberTracker
-	contacts     contactTracker
-	counts       refusalCounts
-	weights      weightsCache
-	backupLeases blobLeases
-	stagedPins   stagedPins
-	manifests    *manifests.Store
+	wasLeader  atomic.Bool
+	members    memberTracker
+	contacts   contactTracker
+	counts     refusalCounts
+	weights    weightsCache
+	leases     blobLeases
+	stagedPins stagedPins
+	manifests  *manifests.Store
 	// signingKeys holds the private keys in signingKeyDirectory, by public key.
 	signingKeys sync.Map
 }

@@ -174,9 +174,6 @@ func (c *coordinator) handlePlan(call *apiCall) (any, error) {
 				return err
 			}
 			plan, err = run.PlanDownload(version, from)
-			if err == nil && call.peer.Role == identity.RoleOperator && query.Has(protocol.QueryLease) {
-				c.leaseBlobs(run.ListPlanBlobs(plan, version))
-			}
 			return err
 		})
 		if !isPending || !wait.SleepForDuration(ctx, minimumProposalDelay/2) {

@@ -91,6 +91,8 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteUpdateRun, operator, c.handleUpdateRun)
 	handle(protocol.RouteInvite, operator, c.caches.waitForCaches(c.handleInvite))
 	handle(protocol.RouteChangeMember, operator, c.caches.waitForCaches(c.handleChangeMember))
+	handle(protocol.RouteRenewLease, operator, c.handleLease)
+	handle(protocol.RouteEndLease, operator, c.handleLease)
 	handle(protocol.RouteBackup, operator, c.handleBackup)
 	handle(protocol.RouteRestore, operator, c.handleRestore)
 	handle(protocol.RouteGetRevocations, operator, c.handleGetRevocations)

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/digest"
@@ -20,7 +20,6 @@ import (
 	"sparsemerge/internal/operator"
 	"sparsemerge/internal/operator/evidence"
 	"sparsemerge/internal/operator/localcluster"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 // blobTransport calls delayBlob between the header and the body of each response with an update or a version.
@@ -79,6 +78,11 @@ func TestExportOutlastsTheRetentionOfItsVersion(t *testing.T) {
 		unleased, _, err := f.cluster.Operator.Client.GetManifest(f.getContext(), f.run, 3)
 		require.NoError(t, err)
 		f.compactUntilDeleted(unleased.Delta.Digest)
+		leased, _, err := f.cluster.Operator.Client.GetManifest(f.getContext(), f.run, 2)
+		require.NoError(t, err)
+		for _, node := range f.cluster.Coordinators { // The export can continue at any of them.
+			require.FileExists(t, filepath.Join(node.DataDirectory, "blobs", leased.Delta.Digest.String()[:1], leased.Delta.Digest.String()))
+		}
 	})
 	exported, err := f.openDelayedOperator(func(bool) { expireVersion() }).ExportVersion(t.Context(), f.run, 2, t.TempDir())
 	require.NoError(t, err)
@@ -91,29 +95,24 @@ func TestExportOutlastsTheRetentionOfItsVersion(t *testing.T) {
 
 func TestEvidenceOutlastsTheRetentionOfItsVersion(t *testing.T) {
 	t.Parallel()
-	const versionFileCount = 3
 	f := startExpiringRun(t)
-	// The version expires before any body arrives: once its files are requested, or after a timeout.
-	requested, markRequested := context.WithTimeout(t.Context(), 5*time.Second)
+	// The version expires between the header and the body of the first download.
+	requested, markRequested := context.WithCancel(t.Context())
 	defer markRequested()
-	var requestCount atomic.Int32
 	expired, markExpired := context.WithCancel(t.Context())
 	defer markExpired()
-	delayed := f.openDelayedOperator(func(isByDigest bool) {
-		if !isByDigest && requestCount.Add(1) == versionFileCount {
-			markRequested()
-		}
+	delayed := f.openDelayedOperator(func(bool) {
+		markRequested()
 		<-expired.Done()
 	})
 	directory, exportResult := t.TempDir(), make(chan error, 1)
 	go func() {
-		_, err := evidence.ExportEvidence(t.Context(), delayed.Client, directory, evidence.ExportOptions{Run: f.run, Version: 2, RoundCount: 2, IncludesUpdates: true})
+		index, err := evidence.ExportEvidence(t.Context(), delayed.Client, directory, evidence.ExportOptions{Run: f.run, Version: 2, RoundCount: 2, IncludesUpdates: true})
+		assert.Zero(t, index.LastUnsummedRound, "the updates of both rounds are exported")
 		exportResult <- err
 	}()
 	<-requested.Done()
 	f.trainUntilExpired(2, 2)
 	markExpired()
-	err := <-exportResult
-	knownbug.ExpectFailure(t, "`evidence` of a running run fails if its download outlasts `version_retention`", err)
-	require.Equal(t, protocol.CodeGone, protocol.GetCode(err))
+	require.NoError(t, <-exportResult)
 }

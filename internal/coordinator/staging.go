@@ -56,14 +56,13 @@ func (c *coordinator) handleGetBlob(call *apiCall) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	finish := c.backupLeases.startUse(name)
 	if directory, payload, isPayload := c.payloads.findPayload(name); isPayload {
 		content, err := c.store.ReadPayload(call.request.Context(), directory, payload)
 		if err == nil {
 			call.response.Header().Set("Content-Type", "application/octet-stream")
 			http.ServeContent(call.response, call.request, "", time.Time{}, bytes.NewReader(content))
 		}
-		if finish(err == nil && call.request.Context().Err() == nil); errors.Is(err, store.ErrLost) {
+		if errors.Is(err, store.ErrLost) {
 			if _, _, isPayload = c.payloads.findPayload(name); isPayload { // Otherwise it has just expired, which a retry reports.
 				err = protocol.NewRefusal(protocol.CodeNotFound, "every store has lost update %s; see `sparsemerge status`", name)
 			}
@@ -71,7 +70,7 @@ func (c *coordinator) handleGetBlob(call *apiCall) (any, error) {
 		return nil, err
 	}
 	err = c.serveBlob(call, name)
-	if finish(err == nil && call.request.Context().Err() == nil); err != nil {
+	if err != nil {
 		c.machine.readState(func(state *round.State) {
 			if !slices.Contains(state.ListBlobs(), name) {
 				err = protocol.NewRefusal(protocol.CodeGone, "blob %s is unknown or no longer retained", name)

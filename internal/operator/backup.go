@@ -125,10 +125,15 @@ func (o *Operator) waitForSavedUpdates(ctx context.Context, timeout time.Duratio
 // downloadBackup starts again with a newer state if the replica that keeps the blobs is lost. It fails once as many
 // consecutive attempts as there are coordinators have stored no blob.
 func (o *Operator) downloadBackup(ctx context.Context, directory string) (backup protocol.Backup, summary BackupSummary, err error) {
+	lease, err := o.Client.LeaseBlobs(ctx)
+	if err != nil {
+		return backup, summary, err
+	}
+	defer lease.EndLease()
 	for failureCount := 0; failureCount < len(o.Client.GetCoordinators()); failureCount++ {
 		summary = BackupSummary{Time: identity.GetWallTime()}
 		var source *client.Client
-		if backup, source, err = o.Client.OpenBackup(ctx); err != nil {
+		if backup, source, err = lease.OpenBackup(ctx); err != nil {
 			break
 		}
 		var hasProgress bool

@@ -87,7 +87,12 @@ func (o *Operator) openRun(ctx context.Context, run protocol.RunID) (*runCopy, e
 
 // downloadVersion returns a verified version. The next call continues from its values.
 func (c *runCopy) downloadVersion(ctx context.Context, version uint32) (adapter.Version, error) {
-	if err := c.weights.SynchronizeVersion(ctx, &client.LeasingSource{Client: c.cluster}, version); err != nil {
+	source, err := c.cluster.LeaseBlobs(ctx)
+	if err != nil {
+		return adapter.Version{}, err
+	}
+	defer source.EndLease()
+	if err := c.weights.SynchronizeVersion(ctx, source, version); err != nil {
 		return adapter.Version{}, fmt.Errorf("download version %d: %w", version, err)
 	}
 	if c.version.Specification.HasCoordinateMap() && c.version.CoordinateMap == nil { // It never expires, so it is downloaded last.

@@ -145,15 +145,6 @@ func (r *Run) PlanDownload(version uint32, from *uint32) (protocol.DownloadPlan,
 	return plan, nil
 }
 
-// ListPlanBlobs returns the checkpoint and the deltas that plan needs to reach version.
-func (r *Run) ListPlanBlobs(plan protocol.DownloadPlan, version uint32) []digest.Digest {
-	blobs := []digest.Digest{plan.Checkpoint.Digest}
-	for ; version > plan.BaseVersion; version-- {
-		blobs = append(blobs, r.Retained.Deltas[version].Digest)
-	}
-	return slices.DeleteFunc(blobs, digest.Digest.IsZero)
-}
-
 // GetLastCheckpoint returns the newest version that has a replicated checkpoint.
 func (r *Run) GetLastCheckpoint() uint32 {
 	version, _ := r.Retained.findCheckpoint(r.GetVersion())

@@ -109,7 +109,7 @@ func (m Manifest) FindUpdate(member uint32) (SavedUpdate, bool) {
 // QueryCompressed in a request for a plan admits a compressed checkpoint.
 const QueryCompressed = "compressed"
 
-// QueryLease in the operator's request for a plan makes that replica keep the plan's blobs until they are downloaded by digest.
+// QueryLease in the request for a backup names the lease that receives its blobs.
 const QueryLease = "lease"
 
 // DownloadPlan is the cheapest way to reach a version: start from BaseVersion, then apply each later delta.

@@ -31,15 +31,17 @@ const (
 
 // Routes for the operator. Monitors may also read the status.
 const (
-	RouteStatus           Route = "GET /v1/operator/status"                // Status
-	RouteAudit            Route = "GET /v1/operator/audit"                 // ?after=&skip_lost -> []AuditRecord, empty at the end
-	RouteGetBlob          Route = "GET /v1/operator/blobs/{digest}"        // bytes; supports Range
-	RoutePutBlob          Route = "PUT /v1/operator/blobs/{digest}"        // stages a blob on one replica
-	RouteCreateRun        Route = "POST /v1/operator/runs"                 // RunRequest; same replica as its blobs
-	RouteControlRun       Route = "POST /v1/operator/runs/{run}/control"   // RunControl
-	RouteUpdateRun        Route = "POST /v1/operator/runs/{run}/settings"  // RunUpdate
-	RouteInvite           Route = "POST /v1/operator/invitations"          // []InvitationRequest; all or none
-	RouteChangeMember     Route = "POST /v1/operator/member-changes"       // MemberChange
+	RouteStatus           Route = "GET /v1/operator/status"               // Status
+	RouteAudit            Route = "GET /v1/operator/audit"                // ?after=&skip_lost -> []AuditRecord, empty at the end
+	RouteGetBlob          Route = "GET /v1/operator/blobs/{digest}"       // bytes; supports Range
+	RoutePutBlob          Route = "PUT /v1/operator/blobs/{digest}"       // stages a blob on one replica
+	RouteCreateRun        Route = "POST /v1/operator/runs"                // RunRequest; same replica as its blobs
+	RouteControlRun       Route = "POST /v1/operator/runs/{run}/control"  // RunControl
+	RouteUpdateRun        Route = "POST /v1/operator/runs/{run}/settings" // RunUpdate
+	RouteInvite           Route = "POST /v1/operator/invitations"         // []InvitationRequest; all or none
+	RouteChangeMember     Route = "POST /v1/operator/member-changes"      // MemberChange
+	RouteRenewLease       Route = "PUT /v1/operator/leases/{id}"          // the replica keeps the blobs that were retained at the first call
+	RouteEndLease         Route = "DELETE /v1/operator/leases/{id}"
 	RouteBackup           Route = "GET /v1/operator/backup"                // Backup
 	RouteRestore          Route = "POST /v1/operator/restorations"         // Backup; same replica as its blobs
 	RouteReplaceReplica   Route = "POST /v1/operator/replica-replacements" // ReplicaReplacement

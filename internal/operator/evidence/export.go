@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
 )
@@ -35,13 +36,15 @@ type ExportOptions struct {
 type exporter struct {
 	layout
 	ExportOptions
-	client    *client.Client
+	client *client.Client
+	// versions is leased unless a member exports.
+	versions  model.Source
 	manifests []protocol.Manifest
 }
 
 // ExportEvidence writes the evidence for a run up to options.Version to directory. It never replaces a complete export.
 func ExportEvidence(ctx context.Context, cluster *client.Client, directory string, options ExportOptions) (index Index, err error) {
-	e := &exporter{layout: layout(directory), ExportOptions: options, client: cluster}
+	e := &exporter{layout: layout(directory), ExportOptions: options, client: cluster, versions: cluster}
 	if _, err := os.Stat(e.getPath(indexFile)); err == nil {
 		return index, fmt.Errorf("%q already holds evidence; choose a new directory", directory)
 	}
@@ -54,13 +57,17 @@ func ExportEvidence(ctx context.Context, cluster *client.Client, directory strin
 		return index, err
 	}
 	index = Index{FormatVersion: formatVersion, Run: e.Run, Version: e.Version, Receipts: e.Receipts}
+	if e.Member == 0 {
+		source, err := cluster.LeaseBlobs(ctx)
+		if err != nil {
+			return index, err
+		}
+		defer source.EndLease()
+		e.versions = source
+	}
 	start := e.findRetainedVersion(ctx, e.Version-min(e.Version, e.RoundCount))
 	e.manifests = make([]protocol.Manifest, e.Version+1)
-	// Updates expire within a few rounds, versions later, and manifests never. They are downloaded in that order.
 	if err := e.exportManifests(ctx, start+1, e.Version+1); err != nil {
-		return index, err
-	}
-	if index.LastUnsummedRound, err = e.exportUpdates(ctx, start); err != nil {
 		return index, err
 	}
 	for ; ; start = e.findRetainedVersion(ctx, start+1) {
@@ -69,6 +76,9 @@ func ExportEvidence(ctx context.Context, cluster *client.Client, directory strin
 		}
 	}
 	if err != nil {
+		return index, err
+	}
+	if index.LastUnsummedRound, err = e.exportUpdates(ctx, start); err != nil {
 		return index, err
 	}
 	if err := e.exportManifests(ctx, 0, index.BaseVersion); err != nil {
@@ -149,9 +159,9 @@ func (e *exporter) exportVersions(ctx context.Context, start uint32) (uint32, er
 	return plan.BaseVersion, runDownloads(ctx, len(manifests), func(ctx context.Context, index int) error {
 		switch manifest := manifests[index]; {
 		case index == 0:
-			return saveDownload(e.getPath(checkpointFile), func() (io.ReadCloser, error) { return e.client.OpenCheckpoint(ctx, e.Run, plan) })
+			return saveDownload(e.getPath(checkpointFile), func() (io.ReadCloser, error) { return e.versions.OpenCheckpoint(ctx, e.Run, plan) })
 		case manifest.HasDelta():
-			return saveDownload(e.getDeltaPath(manifest.Version), func() (io.ReadCloser, error) { return e.client.OpenDelta(ctx, manifest) })
+			return saveDownload(e.getDeltaPath(manifest.Version), func() (io.ReadCloser, error) { return e.versions.OpenDelta(ctx, manifest) })
 		default:
 			return nil
 		}
