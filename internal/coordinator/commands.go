@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/httpserver"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/replica"
@@ -18,11 +20,8 @@ const (
 	barrierTimeout = 2 * time.Second
 	// disconnectedBarrierTimeout sends clients on to another replica quickly once a probe has timed out.
 	disconnectedBarrierTimeout = 300 * time.Millisecond
-	commitTimeout              = 30 * time.Second
-	// commitBytesPerSecond is the slowest replication that the commit timeout allows for.
-	commitBytesPerSecond = 1 << 20
-	// stagedCommitTimeout allows for a checkpoint of any supported size.
-	stagedCommitTimeout = time.Hour
+	// commitTimeout applies to a command without blobs. The transfer of a blob fails only for lack of progress.
+	commitTimeout = 30 * time.Second
 )
 
 // memberKeyContextKey identifies, in the context of a member's request, the key that authenticated it.
@@ -36,11 +35,18 @@ func (c *coordinator) waitForBarrier(ctx context.Context) error {
 	return c.waitForReadIndex(ctx, barrierTimeout)
 }
 
+// waitForReadIndex waits longer on a replica with very many requests. Refusing them would make their clients retry at once,
+// and open connections to the other replicas, which are as busy.
 func (c *coordinator) waitForReadIndex(ctx context.Context, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	retryEndTime := time.Now().Add(2 * httpserver.GetLoadDelay())
+	ctx, cancel := context.WithDeadline(ctx, retryEndTime.Add(timeout))
 	defer cancel()
 	defer wait.YieldProcessor(ctx)
-	if err := c.node.WaitForReadIndex(ctx); err != nil {
+	err := c.node.WaitForReadIndex(ctx)
+	for err != nil && time.Now().Before(retryEndTime) && wait.SleepForDuration(ctx, protocol.HeartbeatInterval) {
+		err = c.node.WaitForReadIndex(ctx)
+	}
+	if err != nil {
 		return fmt.Errorf("replica %d has no quorum or is catching up: %w", c.Node.ID, err)
 	}
 	return nil
@@ -77,15 +83,11 @@ func (c *coordinator) replicateCommand(ctx context.Context, command *round.Comma
 	if err != nil {
 		return result, fmt.Errorf("encode command: %w", err)
 	}
-	timeout := commitTimeout
-	for _, blob := range blobs {
-		if blob.Content == nil {
-			timeout = max(timeout, stagedCommitTimeout)
-		}
-		timeout += time.Duration(len(blob.Content)/commitBytesPerSecond) * time.Second
+	if len(blobs) == 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, commitTimeout)
+		defer cancel()
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	encoded, err := c.node.SubmitCommand(ctx, content, blobs...)
 	wait.YieldProcessor(ctx)
 	if err != nil {

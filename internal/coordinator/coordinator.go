@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"os"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,8 +29,6 @@ import (
 )
 
 const (
-	// garbageCollectionPercent is low because the heap is mostly weights and payloads, which cost nothing to scan.
-	garbageCollectionPercent  = 40
 	leadershipTransferTimeout = 2 * time.Second
 )
 
@@ -75,9 +71,7 @@ type coordinator struct {
 
 // RunService serves one replica until ctx ends or the replica fails.
 func RunService(ctx context.Context, settings Config) error {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(garbageCollectionPercent)
-	}
+	go adjustGarbageCollection(ctx)
 	c, err := openCoordinator(settings)
 	if err != nil {
 		return err

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"strconv"
 	"sync"
@@ -41,7 +40,7 @@ func (t *memberTracker) beginRequest(member uint32) (release func(), err error) 
 		t.activity[member] = activity
 	}
 	if activity.requestCount >= memberRequestLimit {
-		return nil, fmt.Errorf("member %d already has %d requests in progress", member, memberRequestLimit)
+		return nil, protocol.NewBusyRefusal(busyPollInterval, "member %d already has %d requests in progress", member, memberRequestLimit)
 	}
 	activity.requestCount++
 	return func() {

@@ -15,7 +15,10 @@ func TestBackupOutlastsTheRetentionOfItsPayloads(t *testing.T) {
 	t.Parallel()
 	f := startRun(t, 1, func(settings *protocol.RunSettings) { settings.Rounds, settings.PayloadRetention = 10_000, 1 })
 	f.publishVersion(1)
-	backup, source, err := f.cluster.Operator.Client.OpenBackup(f.getContext())
+	lease, err := f.cluster.Operator.Client.LeaseBlobs(t.Context())
+	require.NoError(t, err)
+	defer lease.EndLease()
+	backup, source, err := lease.OpenBackup(f.getContext())
 	require.NoError(t, err)
 	for version := uint32(2); version <= 4; version++ {
 		f.publishVersion(version)

@@ -22,6 +22,12 @@ const (
 // waitingCount is the number of this process's requests that receive heartbeats.
 var waitingCount atomic.Int64
 
+// GetLoadDelay returns how much the number of waiting requests lengthens the interval of heartbeats. It is usually 0.
+func GetLoadDelay() time.Duration {
+	interval := time.Duration(waitingCount.Load()) * heartbeatSpacing / time.Duration(runtime.GOMAXPROCS(0))
+	return max(0, min(interval, maximumHeartbeatInterval)-protocol.HeartbeatInterval)
+}
+
 // RequestsHeartbeat reports whether the client of request receives heartbeats while the handler waits.
 func RequestsHeartbeat(request *http.Request) bool {
 	// net/http writes "100 Continue" from the goroutine that reads the body, which would race with a heartbeat.
@@ -44,8 +50,8 @@ func (e *exchange) startHeartbeats(request *http.Request) {
 			writer.Header().Set(protocol.HeaderUploadOffset, strconv.FormatInt(e.receivedBytes.Load(), 10))
 			defer writer.Header().Del(protocol.HeaderUploadOffset)
 		}
-		if needed := time.Duration(waitingCount.Load()) * heartbeatSpacing / time.Duration(runtime.GOMAXPROCS(0)); isAdaptive && needed > interval {
-			interval = min(needed, maximumHeartbeatInterval)
+		if delay := GetLoadDelay(); isAdaptive && delay > 0 {
+			interval += delay
 			writer.Header().Set(protocol.HeaderHeartbeatSeconds, strconv.FormatFloat(interval.Seconds(), 'f', 3, 64))
 			defer writer.Header().Del(protocol.HeaderHeartbeatSeconds)
 		}
