@@ -19,9 +19,6 @@ import (
 const (
 	// uploadConcurrency exceeds 1 because a restore has one small blob per version, and each costs an fsync.
 	uploadConcurrency = 16
-	// uploadSlotSize is how many bytes count as one of the concurrent uploads after a failure. Large blobs then go one at
-	// a time, so that each needs the link only for its own transfer time.
-	uploadSlotSize = 16 << 10
 	// stalledAttemptLimit exceeds the count of coordinators. Each such attempt takes up to three minutes.
 	stalledAttemptLimit = 6
 )
@@ -34,9 +31,8 @@ type blobLocation struct {
 // blobStaging is the state of one command's uploads that outlasts a failed attempt.
 type blobStaging struct {
 	blobs []StagedBlob
-	// stallTimeout only grows, so that uploads, which cannot resume, outlast an outage that recurs.
+	// stallTimeout only grows, so that uploads outlast an outage that recurs.
 	stallTimeout time.Duration
-	hasFailed    bool
 	// isStaged has a key for each upload that has ever finished. The value is false if the replica may have lost the blob.
 	isStaged map[blobLocation]bool
 }
@@ -131,20 +127,16 @@ func (s *blobStaging) uploadBlobs(ctx context.Context, replica *Client, address 
 	slots := semaphore.NewWeighted(uploadConcurrency)
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, blob := range pending {
-		slotCount := int64(1)
-		if s.hasFailed {
-			slotCount = min(1+blob.Size/uploadSlotSize, uploadConcurrency)
-		}
-		if slots.Acquire(groupContext, slotCount) != nil {
+		if slots.Acquire(groupContext, 1) != nil {
 			break
 		}
 		group.Go(func() error {
 			message := newRequest(protocol.RoutePutBlob, blob.Digest)
 			message.content, message.contentSize = blob.Content, blob.Size
 			if err := replica.callReplica(ctx, address, s.stallTimeout, message, func([]byte) error { return nil }); err != nil {
-				return err // The slots stay taken, so no upload starts before groupContext ends.
+				return err // The slot stays taken, so no upload starts before groupContext ends.
 			}
-			defer slots.Release(slotCount)
+			defer slots.Release(1)
 			mutex.Lock()
 			defer mutex.Unlock()
 			s.isStaged[blobLocation{address, blob.Digest}] = true
@@ -152,7 +144,7 @@ func (s *blobStaging) uploadBlobs(ctx context.Context, replica *Client, address 
 		})
 	}
 	err := cmp.Or(group.Wait(), ctx.Err())
-	if s.hasFailed = s.hasFailed || err != nil; errors.Is(err, errStalled) {
+	if errors.Is(err, errStalled) {
 		s.stallTimeout = min(2*s.stallTimeout, maximumStallTimeout)
 	}
 	return err

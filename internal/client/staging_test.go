@@ -9,8 +9,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"net/textproto"
 	"os"
 	"path"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -24,7 +26,6 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/wait"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 const (
@@ -64,7 +65,9 @@ func (l *intermittentLink) transferBody(request *http.Request) error {
 		}
 		if time.Since(l.startTime)%linkPeriod < linkPeriod-l.outage {
 			remaining -= linkBytesPerTick / l.requestCount.Load()
-			_ = httptrace.ContextClientTrace(request.Context()).Got1xxResponse(http.StatusProcessing, nil)
+			offset, _ := strconv.ParseInt(request.Header.Get(protocol.HeaderUploadOffset), 10, 64)
+			header := textproto.MIMEHeader{protocol.HeaderUploadOffset: {strconv.FormatInt(offset+request.ContentLength-max(remaining, 0), 10)}}
+			_ = httptrace.ContextClientTrace(request.Context()).Got1xxResponse(http.StatusProcessing, header)
 		} else if l.resetsConnections {
 			return syscall.ECONNRESET
 		}
@@ -168,9 +171,8 @@ func TestUploadEndsDuringALastingSilentOutage(t *testing.T) {
 func TestUploadOfOneBlobResumesAfterAConnectionReset(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := &intermittentLink{outage: 15 * time.Second, resetsConnections: true}
-		err := link.restoreBlobs(t, 1, 30<<20, "first", "second", "third")
-		require.NotErrorIs(t, err, context.DeadlineExceeded, "the attempt limit ends a restore without progress")
-		knownbug.ExpectFailure(t, "The upload of one file does not resume", err)
+		require.NoError(t, link.restoreBlobs(t, 1, 30<<20, "first", "second", "third"))
+		require.Less(t, time.Since(link.startTime), 6*linkPeriod, "the transfer needs 5.03 periods")
 	})
 }
 
