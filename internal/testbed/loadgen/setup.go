@@ -34,7 +34,7 @@ const (
 	// Above singleApplierSize parameters, only that one does.
 	applierCount, singleApplierSize = 3, 100_000_000
 	invitationLifetime              = 24 * time.Hour
-	setupConcurrency                = 64
+	setupConcurrency                = 256
 )
 
 // EnrolMembers registers config.MemberCount members with the cluster, which must have no other active run or member.
@@ -144,7 +144,8 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 	if err != nil {
 		return nil, err
 	}
-	httpClient.Transport, cacheHTTP.Transport = countingTransport{httpClient.Transport}, countingTransport{cacheHTTP.Transport}
+	isCrowded := w.config.MemberCount > crowdedMemberCount
+	httpClient.Transport, cacheHTTP.Transport = memberTransport{httpClient.Transport, false}, memberTransport{cacheHTTP.Transport, isCrowded}
 	random := rand.New(rand.NewPCG(w.config.Seed, 1<<32+uint64(index)))
 	reverseIndex := w.config.getHonestCount() - 1 - index
 	m := &member{
@@ -170,8 +171,10 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 	if w.config.isShared() { // Every generator has a member with this index.
 		m.random = rand.New(rand.NewPCG(w.config.Seed, 1<<34+uint64(enrolment.Member)))
 	}
-	m.id = enrolment.Member
-	return m, nil
+	if m.id = enrolment.Member; isCrowded { // The first view starts the probes, which must not all coincide.
+		_, err = m.client.GetView(ctx, "")
+	}
+	return m, err
 }
 
 // CreateRun starts the run, and gives version 0 to the checker and to the members that hold weights.
