@@ -12,7 +12,7 @@ import (
 const aggregatorProbeTimeout = 5 * time.Second
 
 // probeAggregator opens a new connection. Any response, also a refusal, shows that an aggregator listens at address.
-func (c *coordinator) probeAggregator(address string) error {
+func (c Config) probeAggregator(address string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), aggregatorProbeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+protocol.RouteHealth.FormatPath(), http.NoBody)

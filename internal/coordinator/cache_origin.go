@@ -27,20 +27,6 @@ const (
 	revocationPollInterval = 10 * time.Millisecond
 )
 
-// listDownloads returns the blobs of run that members may download, and so caches may serve.
-func listDownloads(run *round.Run) []digest.Digest {
-	blobs := []digest.Digest{run.CoordinateMap}
-	for _, reference := range run.ListDownloads() {
-		blobs = append(blobs, reference.Digest)
-	}
-	return blobs
-}
-
-// getNewestDownload returns the blob that every cache fetches as soon as it is published, or a zero digest.
-func getNewestDownload(run *round.Run) digest.Digest {
-	return run.GetRoundDownload(run.GetVersion()).Digest
-}
-
 func invalidatesMemberKey(command *round.Command) bool {
 	return command.RotateKey != nil || command.Restore != nil || (command.ChangeMember != nil && command.ChangeMember.Action == protocol.ActionRevoke) ||
 		(command.Invite != nil && slices.ContainsFunc(command.Invite.Invitations, func(request protocol.InvitationRequest) bool { return request.Reinvite }))
@@ -48,16 +34,18 @@ func invalidatesMemberKey(command *round.Command) bool {
 
 // cacheOrigin tells the aggregators' caches what to serve to whom, and sends them the bytes.
 type cacheOrigin struct {
-	machine *machine
-	node    *replica.Node
-	pool    *mergepool.Pool
+	machine          *machine
+	node             *replica.Node
+	pool             *mergepool.Pool
+	listCoordinators func() []string
+	waitForBarrier   func(context.Context) error
 	// indices holds functions that compute a blob's index once.
 	indices *lru.Cache[digest.Digest, func() (shard.ChunkIndex, error)]
 }
 
-func newCacheOrigin(machine *machine, node *replica.Node, pool *mergepool.Pool) (*cacheOrigin, error) {
+func newCacheOrigin(c *coordinator) (*cacheOrigin, error) {
 	indices, err := lru.New[digest.Digest, func() (shard.ChunkIndex, error)](chunkIndexCacheSize)
-	return &cacheOrigin{machine: machine, node: node, pool: pool, indices: indices}, err
+	return &cacheOrigin{machine: c.machine, node: c.node, pool: c.pool, listCoordinators: c.listCoordinators, waitForBarrier: c.waitForBarrier, indices: indices}, err
 }
 
 // assignCaches returns view.Caches. The coordinators offer half of their links, if the caches cannot serve every member at the
@@ -72,7 +60,7 @@ func (o *cacheOrigin) getCacheState() (current shard.CacheState) {
 	o.machine.readState(func(state *round.State) {
 		current.KeyRevision = o.machine.keyRevision
 		if run := state.GetLastRun(); run != nil && run.Ending != protocol.RunRestored {
-			current.NewestBlob = getNewestDownload(run)
+			current.NewestBlob = run.GetRoundDownload(run.GetVersion()).Digest
 		}
 	})
 	return current
@@ -81,7 +69,8 @@ func (o *cacheOrigin) getCacheState() (current shard.CacheState) {
 func (o *cacheOrigin) checkDownload(name digest.Digest) (err error) {
 	o.machine.readState(func(state *round.State) {
 		if name.IsZero() || !slices.ContainsFunc(state.Runs, func(run *round.Run) bool {
-			return run.Ending != protocol.RunRestored && slices.Contains(listDownloads(run), name)
+			return run.Ending != protocol.RunRestored &&
+				(run.CoordinateMap == name || slices.ContainsFunc(run.ListDownloads(), func(blob protocol.BlobReference) bool { return blob.Digest == name }))
 		}) {
 			err = protocol.NewRefusal(protocol.CodeGone, "blob %s is not a retained download; ask a coordinator", name)
 		}
@@ -177,49 +166,50 @@ func (o *cacheOrigin) waitForCaches(serve handler) handler {
 	}
 }
 
-func (c *coordinator) handleHeartbeat(call *apiCall) (any, error) {
+func (o *cacheOrigin) handleHeartbeat(call *apiCall) (any, error) {
 	var message shard.Heartbeat
 	if err := call.readJSON(&message); err != nil {
 		return nil, err
 	}
-	if err := c.pool.RecordHeartbeat(message, call.request.TLS.PeerCertificates[0]); err != nil {
+	if err := o.pool.RecordHeartbeat(message, call.request.TLS.PeerCertificates[0]); err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "invalid heartbeat: %v", err)
 	}
-	reply := c.caches.waitForNews(call.request.Context(), message.CacheState)
-	reply.Coordinators = c.listCoordinators()
+	reply := o.waitForNews(call.request.Context(), message.CacheState)
+	reply.Coordinators = o.listCoordinators()
 	return reply, nil
 }
 
-func (c *coordinator) handleGrant(call *apiCall) (any, error) {
+func (o *cacheOrigin) handleGrant(call *apiCall) (_ any, err error) {
 	var request shard.GrantRequest
 	if err := call.readJSON(&request); err != nil {
 		return nil, err
 	}
 	call.peer.MemberKey = request.MemberKey
-	if err := c.authenticateMember(call); err != nil || request.Blob.IsZero() {
+	o.machine.readState(func(state *round.State) { _, err = findMember(state, call) })
+	if err != nil || request.Blob.IsZero() {
 		return acknowledged, err
 	}
-	if err := c.caches.checkDownload(request.Blob); err != nil {
+	if err := o.checkDownload(request.Blob); err != nil {
 		return nil, err
 	}
-	return c.caches.getChunkIndex(request.Blob)
+	return o.getChunkIndex(request.Blob)
 }
 
-func (c *coordinator) handleChunk(call *apiCall) (any, error) {
+func (o *cacheOrigin) handleChunk(call *apiCall) (any, error) {
 	ctx := call.request.Context()
 	id, err := shard.ParseChunkID(call.request)
 	if err != nil {
 		return nil, err
 	}
-	if c.caches.checkDownload(id.Blob) != nil { // This replica may be behind the one that announced the blob.
-		if err := c.waitForBarrier(ctx); err != nil {
+	if o.checkDownload(id.Blob) != nil { // This replica may be behind the one that announced the blob.
+		if err := o.waitForBarrier(ctx); err != nil {
 			return nil, err
 		}
-		if err := c.caches.checkDownload(id.Blob); err != nil {
+		if err := o.checkDownload(id.Blob); err != nil {
 			return nil, err
 		}
 	}
-	file, err := c.node.OpenBlob(ctx, id.Blob)
+	file, err := o.node.OpenBlob(ctx, id.Blob)
 	if err != nil {
 		return nil, err
 	}

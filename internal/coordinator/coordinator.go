@@ -129,7 +129,7 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 		Client: c.newHTTPClient(identity.RoleAggregator), SelfAddress: c.Node.Address, Logger: c.Logger,
 		ReadPayload: c.payloads.readPayload, ProbeAggregator: c.probeAggregator, Worker: c.worker, IsLeader: c.node.IsLeader,
 	})
-	c.caches, err = newCacheOrigin(c.machine, c.node, c.pool)
+	c.caches, err = newCacheOrigin(c)
 	return c, err
 }
 

@@ -74,13 +74,13 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteWeights, reader, c.handleWeights)
 	handle(protocol.RouteDeltaPrefix, reader, c.handleDeltaPrefix)
 
-	handle(shard.RouteHeartbeat, access{roles: cache.roles, skipsBarrier: true}, c.handleHeartbeat)
+	handle(shard.RouteHeartbeat, access{roles: cache.roles, skipsBarrier: true}, c.caches.handleHeartbeat)
 	handle(placement.RouteAdmitUpload, access{roles: cache.roles, skipsBarrier: true}, c.handleAdmission)
 	server := access{roles: slices.Concat(cache.roles, peer.roles), skipsBarrier: true}
 	handle(store.PathPrefix, server, c.requireLease(serveHandler(c.store.NewHandler())))
 	handle(merging.RouteSlice, server, c.requireLease(serveHandler(http.HandlerFunc(c.worker.ServeSlice))))
-	handle(shard.RouteGrant, cache, c.handleGrant)
-	handle(shard.RouteChunk, access{roles: cache.roles, skipsBarrier: true}, c.handleChunk)
+	handle(shard.RouteGrant, cache, c.caches.handleGrant)
+	handle(shard.RouteChunk, access{roles: cache.roles, skipsBarrier: true}, c.caches.handleChunk)
 
 	handle(protocol.RouteAudit, operator, c.handleAudit)
 	handle(protocol.RouteCommandCount, operator, c.handleCommandCount)

@@ -6,20 +6,30 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"sparsemerge/internal/coordinator/mergepool"
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/screening"
 	"sparsemerge/internal/merging"
+	"sparsemerge/internal/replica"
 )
 
 // screener is the leader's task that screens published rounds.
 type screener struct {
-	*coordinator
+	machine         *machine
+	pool            *mergepool.Pool
+	getPartitioning func(parameterCount int) (*codec.Partitioning, error)
+	executeCommand  func(context.Context, *round.Command, ...replica.Blob) (round.Result, error)
 	// scorer has seen the rounds of scoredRun up to scoredVersion.
 	scorer        *screening.Scorer
 	scoredRun     protocol.RunID
 	scoredVersion uint32
+}
+
+func newScreener(c *coordinator) *screener {
+	return &screener{machine: c.machine, pool: c.pool, getPartitioning: c.getPartitioning, executeCommand: c.executeCommand}
 }
 
 // screenMembers screens the oldest published round that is not yet screened and whose updates are retained.

@@ -47,7 +47,7 @@ func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
 		{name: "open round", isLeaderOnly: true, step: opener.openRound, getInterval: opener.getInterval, followsProgress: true, events: c.machine.enrolments},
 		{name: "record contacts", isLeaderOnly: true, step: contacts.recordContacts},
 		{name: "advance round", isLeaderOnly: true, step: publisher.advanceRound, followsProgress: true, events: c.machine.admissions},
-		{name: "screen members", isLeaderOnly: true, step: (&screener{coordinator: c}).screenMembers, followsProgress: true},
+		{name: "screen members", isLeaderOnly: true, step: newScreener(c).screenMembers, followsProgress: true},
 		{name: "record selection", isLeaderOnly: true, step: c.recordSelection, followsProgress: true, events: c.machine.evaluations},
 		{name: "upgrade state", isLeaderOnly: true, step: c.upgradeState, followsProgress: true},
 		{name: "revoke retired replicas", isLeaderOnly: true, step: c.revokeRetiredReplicas, followsProgress: true},
