@@ -215,7 +215,11 @@ func (m *member) downloadStep(ctx context.Context, version uint32) error {
 		return m.discardVersions(ctx, version)
 	}
 	if err == nil && step.Blob.Size > 0 {
-		err = discardDownload(m.client.OpenDownload(ctx, m.workload.Run, step.Blob))
+		reader, openError := m.client.OpenDownload(ctx, m.workload.Run, step.Blob)
+		if openError == nil {
+			m.workload.recorder.recordFirstByte(step.Version)
+		}
+		err = discardDownload(reader, openError)
 	}
 	if err == nil {
 		m.version = step.Version

@@ -35,6 +35,7 @@ const (
 	stageQuorum          = "quorum"          // the quorum-th member finishes training, to close
 	stageMerge           = "merge"           // as the leader reports it
 	stagePublication     = "publication"     // close to first sight of the version
+	stageFirstByte       = "first_byte"      // close to a member receiving the first byte of the preview
 	stageDownload        = "download"        // manifest and delta, with digest verification
 	stageApply           = "download_apply"  // the same with decoding and verification of the weights
 	stageTurnaround      = "turnaround"      // the quorum-th member finishes training, to a member holding the version
@@ -292,6 +293,14 @@ func (r *recorder) addSavedBytes(update *upload) {
 
 func (r *recorder) findRound(version uint32) (index int, found bool) {
 	return slices.BinarySearchFunc(r.rounds, version, func(round Round, version uint32) int { return cmp.Compare(round.Version, version) })
+}
+
+func (r *recorder) recordFirstByte(version uint32) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if events := r.timelines[version]; events != nil && !events.closed.IsZero() {
+		r.addSample(stageFirstByte, time.Since(events.closed))
+	}
 }
 
 func (r *recorder) recordDownload(version uint32, duration time.Duration, isApplied bool) {
