@@ -71,6 +71,8 @@ type Client struct {
 	stores        storeSelection
 	speeds        *speedMonitor
 	searches      singleflight.Group
+	// excerptView is the last view that had an excerpt.
+	excerptView atomic.Pointer[protocol.View]
 	// requiredLink is the value of protocol.ParameterRequiredLink.
 	requiredLink atomic.Pointer[float64]
 	// leadTime is the value of protocol.ParameterLeadSeconds, or 0.

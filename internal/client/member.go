@@ -126,6 +126,9 @@ func (c *Client) pollReplica(ctx context.Context, address string, stallTimeout t
 	}
 	if err == nil {
 		c.selectCache(ctx, view.View)
+		if view.Excerpt != nil {
+			c.excerptView.Store(new(view.View))
+		}
 		c.selectStores(ctx, view.Stores)
 	}
 	if err == nil && view.Member.ID != 0 {

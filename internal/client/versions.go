@@ -18,9 +18,7 @@ func (c *Client) GetSignedManifest(ctx context.Context, run protocol.RunID, vers
 }
 
 func (c *Client) requestManifest(ctx context.Context, run protocol.RunID, version uint32) (manifest protocol.Manifest, name digest.Digest, encoded []byte, err error) {
-	message := newRequest(protocol.RouteManifest, run, version)
-	message.isManifest = true
-	err = c.callRoute(ctx, message, func(content []byte) error {
+	parse := func(content []byte) error {
 		verified, err := protocol.ParseManifest(c.GetKeyChain(), content)
 		if err != nil {
 			return err
@@ -30,7 +28,12 @@ func (c *Client) requestManifest(ctx context.Context, run protocol.RunID, versio
 		}
 		manifest, name, encoded = verified.Manifest, verified.Digest, content
 		return checkManifestVersion(manifest, run, version)
-	})
+	}
+	if view := c.excerptView.Load(); view == nil || view.Run != run || view.Version != version || parse(view.Excerpt) != nil {
+		message := newRequest(protocol.RouteManifest, run, version)
+		message.isManifest = true
+		err = c.callRoute(ctx, message, parse)
+	}
 	return manifest, name, encoded, err
 }
 

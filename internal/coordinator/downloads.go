@@ -3,17 +3,22 @@ package coordinator
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/url"
 	"time"
 
+	"sparsemerge/internal/coordinator/manifests"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/wait"
 )
+
+// excerptTimeout keeps a slow disk from delaying views.
+const excerptTimeout = 50 * time.Millisecond
 
 // refuseRestoredRun refuses a member's request whose path names a restored run. The backup may predate versions and
 // receipts that the member has seen.
@@ -102,8 +107,31 @@ func (c *coordinator) handleManifest(call *apiCall) (any, error) {
 		serveContent(call, stored.Digest, bytes.NewReader(stored.Content))
 		return nil, nil
 	}
-	signed, err := signMessage(c, protocol.NewManifestExcerpt(stored.Manifest, stored.Digest, call.member))
+	return c.signExcerpt(stored, call.member)
+}
+
+func (c *coordinator) signExcerpt(stored manifests.Stored, member uint32) (protocol.ExcerptResponse, error) {
+	signed, err := signMessage(c, protocol.NewManifestExcerpt(stored.Manifest, stored.Digest, member))
 	return protocol.ExcerptResponse{Excerpt: &signed}, err
+}
+
+// encodeNewestExcerpt returns View.Excerpt, or nil if no round has just opened, or it would delay the view.
+func (c *coordinator) encodeNewestExcerpt(call *apiCall, view protocol.View) []byte {
+	if call.member == 0 || !view.RoundOpen || view.Version == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(call.request.Context(), excerptTimeout)
+	defer cancel()
+	stored, err := c.readManifest(ctx, view.Run, view.Version)
+	if err != nil || !stored.Manifest.HasDelta() {
+		return nil
+	}
+	response, err := c.signExcerpt(stored, call.member)
+	if err != nil {
+		return nil
+	}
+	content, _ := json.Marshal(response) // The member requests a missing excerpt.
+	return content
 }
 
 func (c *coordinator) handleDelta(call *apiCall) (any, error) {

@@ -59,6 +59,7 @@ func (c *coordinator) handleView(call *apiCall) (any, error) {
 			return nil, err
 		}
 		if view.Tag != knownTag || hasTimedOut {
+			view.Excerpt = c.encodeNewestExcerpt(call, view)
 			return c.completeView(view, content)
 		}
 		if hasWaited && !c.isConnected.Load() {

@@ -18,7 +18,7 @@ const (
 	// tokenBits is the width of the absolute values that need no escape, and so the largest width of the low plane.
 	tokenBits = 7
 	// The low plane is just wide enough that at most one in escapeDivisor of every sampleStride-th level needs an escape.
-	escapeDivisor, sampleStride = 200, 61
+	escapeDivisor, sampleStride = 200, 509
 )
 
 type levelBuffers struct{ levels, lowPlane, occupied []int32 }

@@ -11,6 +11,11 @@ import (
 // zeroStripe is never written.
 var zeroStripe [StripeLength]int32
 
+// IsZeroStripe reports whether stripe has the full length and only zeros.
+func IsZeroStripe(stripe []int32) bool {
+	return len(stripe) == StripeLength && *(*[StripeLength]int32)(stripe) == zeroStripe
+}
+
 // EncodeDelta returns the lossless encoding of sums, which are in flat order. Its blocks omit the all-zero stripes.
 func EncodeDelta(p *Partitioning, sums []int32) ([]byte, error) {
 	if len(sums) != p.parameterCount {
@@ -31,7 +36,7 @@ func appendSparseBlock(output []byte, sums []int32, occupied *[]int32) []byte {
 	*occupied = slices.Grow((*occupied)[:0], len(sums))
 	bitmap := bitWriter{output: output}
 	for stripe := range slices.Chunk(sums, StripeLength) {
-		isOccupied := len(stripe) < StripeLength || *(*[StripeLength]int32)(stripe) != zeroStripe
+		isOccupied := !IsZeroStripe(stripe)
 		if bitmap.writeFlag(isOccupied); isOccupied {
 			*occupied = append(*occupied, stripe...)
 		}

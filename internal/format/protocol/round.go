@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"encoding/json"
+
 	"sparsemerge/internal/format/digest"
 )
 
@@ -82,6 +84,9 @@ type View struct {
 	// Version is the newest published version, and Manifest the digest of its signed manifest.
 	Version  uint32        `json:"version"`
 	Manifest digest.Digest `json:"manifest,omitzero"`
+
+	// Excerpt is the member's excerpt of that manifest, which saves it a round trip. It is optional.
+	Excerpt json.RawMessage `json:"excerpt,omitempty"`
 
 	// Disclosure is that of the later rounds. The operator's view has none.
 	Disclosure *Signed[Disclosure] `json:"disclosure,omitempty"`

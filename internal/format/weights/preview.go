@@ -19,6 +19,8 @@ type Grids []float32
 const (
 	roundingOffset float32 = 3 << 22
 	offsetBits             = 0x4b40_0000
+	// Below stableLevelLimit, three float32 roundings move a level by less than a half.
+	stableLevelLimit = 1 << 20
 )
 
 // rounder converts between the values and the levels of one grid. The explicit conversions forbid fused multiply-adds.
@@ -37,16 +39,19 @@ func (r rounder) getValue(level int32) float32 {
 	return float32((math.Float32frombits(uint32(level)+offsetBits) - roundingOffset) * r.grid)
 }
 
-// roundStripe sets destination to the preview of source, which is the stripe at start.
-func (g Grids) roundStripe(p *codec.Partitioning, start int, destination, source []float32) {
+// roundStripe sets destination to the preview of source, which is the stripe at start. isStable means that the levels are
+// small enough for the preview to have the same ones.
+func (g Grids) roundStripe(p *codec.Partitioning, start int, destination, source []float32) (isStable bool) {
 	if destination = destination[:len(source)]; len(g) == 0 {
 		copy(destination, source)
-		return
+		return false
 	}
-	r := g.getRounder(p, start)
+	r, union := g.getRounder(p, start), uint32(0)
 	for index, value := range source {
-		destination[index] = float32((float32(float32(value*r.inverse)+roundingOffset) - roundingOffset) * r.grid)
+		sum := float32(value*r.inverse) + roundingOffset
+		destination[index], union = float32((sum-roundingOffset)*r.grid), union|(math.Float32bits(sum)-(offsetBits-stableLevelLimit))
 	}
+	return union < 2*stableLevelLimit
 }
 
 // visitStripes calls visit with the bounds of each stripe from start to end.
@@ -147,9 +152,11 @@ func AddSums(p *codec.Partitioning, values []float32, sums []int32, factor float
 			previewHash.Reset()
 			visitStripes(chunkStart, chunkEnd, func(start, end int) {
 				stripe := values[start:end]
-				previousGrids.roundStripe(p, start, preview, stripe)
-				addScaledSums(stripe, stripe, sums[start:end], factor)
-				grids.getRounder(p, start).subtractLevels(levels[start-blockStart:], preview, stripe)
+				isStable, r := previousGrids.roundStripe(p, start, preview, stripe), grids.getRounder(p, start)
+				addScaledSums(stripe, stripe, sums[start:end], factor) // Even a zero sum changes a negative zero.
+				if !isStable || r != previousGrids.getRounder(p, start) || !codec.IsZeroStripe(sums[start:end]) {
+					r.subtractLevels(levels[start-blockStart:], preview, stripe)
+				}
 				previewHash.Write(ViewBytes(preview[:len(stripe)]))
 			})
 			chunkDigests[chunkIndex], previewDigests[chunkIndex] = digest.ComputeSHA256(ViewBytes(values[chunkStart:chunkEnd])), digest.Digest(previewHash.Sum(nil))

@@ -24,6 +24,8 @@ type Fetch struct {
 	Origin uint64
 	// Source, unless 0, is a replica that has the blob.
 	Source uint64
+	// Size, unless 0, is what Source has stated.
+	Size int64
 }
 
 // hold pins blobs and tracks those that are not durable yet.

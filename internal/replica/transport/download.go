@@ -12,6 +12,7 @@ import (
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/platform/wait"
+	"sparsemerge/internal/replica/consensus"
 )
 
 const (
@@ -25,16 +26,18 @@ const (
 )
 
 // downloadBlob makes a blob of source durable on the local disk.
-func (t *Transport) downloadBlob(session context.Context, source *peer, name digest.Digest) error {
+func (t *Transport) downloadBlob(session context.Context, source *peer, fetch consensus.Fetch) (err error) {
 	ctx, cancel := context.WithCancel(session)
 	defer cancel()
 	if err := t.rangeSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer t.rangeSlots.Release(1)
-	first, size, err := t.readRange(ctx, source, name, 0)
-	if err != nil {
-		return err
+	name, first, size := fetch.Digest, []byte(nil), fetch.Size
+	if size <= rangeSize || source.id != fetch.Source { // With a known size, all ranges start a round trip sooner.
+		if first, size, err = t.readRange(ctx, source, name, 0); err != nil {
+			return err
+		}
 	}
 	reader := &rangeReader{current: first, nextOffset: int64(len(first)), size: size, concurrency: 1, read: func(offset int64) ([]byte, error) {
 		content, _, err := t.readRange(ctx, source, name, offset)

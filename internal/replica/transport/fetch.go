@@ -67,7 +67,7 @@ func (t *Transport) fetchFromPeers(fetch consensus.Fetch) error {
 		}
 		for _, source := range t.listSources(fetch) {
 			session := source.getSession()
-			if cause = t.downloadBlob(session, source, fetch.Digest); cause == nil || errors.Is(cause, blob.ErrWriteFailed) {
+			if cause = t.downloadBlob(session, source, fetch); cause == nil || errors.Is(cause, blob.ErrWriteFailed) {
 				return cause
 			}
 			isLacking[source.id] = errors.Is(cause, errNotOnPeer)

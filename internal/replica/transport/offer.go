@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"sparsemerge/internal/format/digest"
@@ -98,7 +99,9 @@ func (t *Transport) startOffers(names []digest.Digest) (waitForMajority func(con
 
 func (t *Transport) offerToPeer(target *peer, names []digest.Digest) {
 	for _, name := range names {
-		response, err := t.callPeer(target.getSession(), target, http.MethodPost, offersPath+"/"+name.String(), url.Values{}, nil)
+		content, _ := t.findBuffer(name)
+		query := url.Values{"size": {fmt.Sprint(max(int64(len(content)), t.config.Store.GetSize(name)))}}
+		response, err := t.callPeer(target.getSession(), target, http.MethodPost, offersPath+"/"+name.String(), query, nil)
 		if err != nil {
 			t.config.Logger.Debug("offer failed", "peer", target.id, "error", err)
 			return
@@ -112,5 +115,6 @@ func (t *Transport) serveOffer(_ http.ResponseWriter, request *http.Request, fro
 	if err != nil {
 		return err
 	}
-	return t.FetchBlob(request.Context(), consensus.Fetch{Digest: name, Source: from})
+	size, _ := strconv.ParseInt(request.URL.Query().Get("size"), 10, 64) // An earlier release states none.
+	return t.FetchBlob(request.Context(), consensus.Fetch{Digest: name, Source: from, Size: size})
 }
