@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"slices"
 	"sync"
@@ -27,6 +28,7 @@ var keyframeSpans = []int{2, 3, 4}
 
 // derivation is a kind of blob that every replica builds from its weights, with the same bytes, and the leader then commits.
 type derivation struct {
+	name  string
 	isDue func(run *round.Run) bool
 	build func(ctx context.Context, built *derivedBlobs, version *model.Model) error
 	// built is nil unless blobs await their command.
@@ -82,17 +84,18 @@ type versionFollower struct {
 	weights     *weightsCache
 	machine     *machine
 	node        *replica.Node
+	logger      *slog.Logger
 	isConnected func() bool
 	execute     func(ctx context.Context, command *round.Command, blobs ...replica.Blob) (round.Result, error)
 	derivations []*derivation
 }
 
 func (c *coordinator) newVersionFollower() *versionFollower {
-	f := &versionFollower{weights: &c.weights, machine: c.machine, node: c.node, isConnected: c.isConnected.Load, execute: c.executeCommand}
+	f := &versionFollower{weights: &c.weights, machine: c.machine, node: c.node, logger: c.Logger, isConnected: c.isConnected.Load, execute: c.executeCommand}
 	f.derivations = []*derivation{
-		{isDue: (*round.Run).IsKeyframeDue, build: f.buildKeyframe},
-		{isDue: (*round.Run).IsCheckpointDue, build: buildCheckpoint},
-		{isDue: (*round.Run).IsCompressedCheckpointDue, build: buildCompressedCheckpoint},
+		{name: "keyframe", isDue: (*round.Run).IsKeyframeDue, build: f.buildKeyframe},
+		{name: "checkpoint", isDue: (*round.Run).IsCheckpointDue, build: buildCheckpoint},
+		{name: "compressed checkpoint", isDue: (*round.Run).IsCompressedCheckpointDue, build: buildCompressedCheckpoint},
 	}
 	return f
 }
@@ -136,6 +139,9 @@ func (f *versionFollower) followVersions(ctx context.Context) error {
 		if built := kind.built; built != nil && f.node.IsLeader() && time.Now().After(built.proposeAt) {
 			if _, err := f.execute(ctx, new(built.command), built.listBlobs()...); err != nil {
 				return err
+			}
+			for _, blob := range built.references {
+				f.logger.Info("replicated a derived blob", "kind", kind.name, "version", version, "bytes", blob.Size)
 			}
 		}
 	}
