@@ -18,6 +18,7 @@ import (
 
 var (
 	catchUpScale    = flag.Float64("catch-up-scale", 1, "size of the adapter and speed of the link in BenchmarkCatchUp, relative to the reference")
+	catchUpLevels   = flag.Float64("catch-up-levels", 20, "root mean square of version 0 over the grid of the previews")
 	catchUpLinkRate = flag.Float64("catch-up-link", 0.95, "payload rate of that link over slowest_link_mbit")
 )
 
@@ -44,8 +45,8 @@ func (m *testMember) startTrainer() {
 	}()
 }
 
-// BenchmarkCatchUp measures the time until a member on the slowest link is saved: as a new member, and after it has missed
-// the longest chain of deltas that it would download. It takes about 20 minutes at any scale.
+// BenchmarkCatchUp measures the time until a member on the slowest link is saved: as a new member, and after it has
+// missed 12 rounds. It then measures the download of the exact result. It takes about 10 minutes at any scale.
 func BenchmarkCatchUp(b *testing.B) {
 	cluster, proxy, linkMbit := startCluster(b), startProxy(b), 5**catchUpScale
 	cluster.parameterCount = int(40e6 * *catchUpScale)
@@ -55,14 +56,15 @@ func BenchmarkCatchUp(b *testing.B) {
 	proxy.isHalfDuplex.Store(true)
 	slow := cluster.joinMember("firm 0", proxy.URL)
 	slow.startTrainer()
-	for index := 1; index <= 10; index++ { // Ten random updates of all partitions give a delta of the reference's size.
+	for index := 1; index <= 10; index++ { // The preview of ten updates has the size of the reference's.
 		other := cluster.joinMember(fmt.Sprint("firm ", index), "")
 		other.startAgent()
 		other.startTrainer()
 	}
 	cluster.createRun(func(settings *protocol.RunSettings) {
 		settings.QuorumPercent, settings.TrainingSeconds, settings.Overlap, settings.PayloadRetention = 90, 0, true, 2
-		settings.SlowestLinkMbit, settings.Learning.Compression, settings.Learning.PartitionPeriod = linkMbit, 100, 1
+		settings.SlowestLinkMbit, settings.Learning.Compression, settings.Learning.PartitionPeriod = linkMbit, 100, 4
+		settings.Learning.DeltaBoundRatio = 1 / (60 * *catchUpLevels) // Every delta reaches the bound, which so sets the grid.
 	})
 	// measureRounds reports the mean and the longest time between versions until isDone.
 	measureRounds := func(name string, isDone func(roundCount int) bool) {
@@ -78,18 +80,25 @@ func BenchmarkCatchUp(b *testing.B) {
 		b.ReportMetric(slices.Max(roundSeconds), name+"-max-s")
 	}
 	cluster.waitForVersion(2)
-	for _, name := range []string{"new", "returning"} {
-		measureRounds(name+"-round-before", func(roundCount int) bool { return roundCount == 6 })
+	getStatus := func() member.Status {
+		return slow.waitForStatus("the agent answers", func(member.Status) bool { return true })
+	}
+	for index, name := range []string{"new", "returning"} {
+		slow.agent.KillProcess()
+		measureRounds(name+"-round-before", func(roundCount int) bool { return roundCount == 6*(index+1) })
 		startTime, startVersion := time.Now(), cluster.getVersion()
 		slow.startAgent()
-		getStatus := func() member.Status {
-			return slow.waitForStatus("the agent answers", func(member.Status) bool { return true })
-		}
 		startBytes := getStatus().BytesReceived
 		measureRounds(name+"-round-during", func(int) bool { return getStatus().LastSavedRound > startVersion })
 		b.ReportMetric(time.Since(startTime).Seconds(), name+"-saved-s")
 		b.ReportMetric(float64(getStatus().BytesReceived-startBytes)/float64(4*cluster.parameterCount), name+"-dense-sizes")
-		slow.agent.KillProcess()
 	}
-	b.ReportMetric(float64(slow.getManifest(cluster.getVersion()).Delta.Size)/float64(proxy.downloadLimiter.Limit()), "delta-s")
+	b.ReportMetric(float64(slow.getManifest(cluster.getVersion()).Preview.Difference.Size)/float64(proxy.downloadLimiter.Limit()), "preview-s")
+	startTime, startBytes := time.Now(), getStatus().BytesReceived
+	cluster.controlRun(protocol.ActionStop)
+	for task := (*member.Task)(nil); task == nil || task.State != member.TaskFinished; {
+		task = slow.pollTask(time.Second)
+	}
+	b.ReportMetric(time.Since(startTime).Seconds(), "result-s")
+	b.ReportMetric(float64(getStatus().BytesReceived-startBytes)/float64(4*cluster.parameterCount), "result-dense-sizes")
 }
