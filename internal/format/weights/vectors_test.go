@@ -47,6 +47,13 @@ type testVectors struct {
 		NonZeroSums    map[int]int32 `json:"non_zero_sums"`
 		Bytes          string        `json:"bytes"`
 	} `json:"sparse_delta"`
+	Keyframe struct {
+		ParameterCount int             `json:"parameter_count"`
+		NonZeroWeights map[int]float32 `json:"non_zero_weights"`
+		Grids          Grids           `json:"grids"`
+		WeightsDigest  digest.Digest   `json:"weights_digest"`
+		Bytes          string          `json:"bytes"`
+	} `json:"keyframe"`
 	Checkpoint struct {
 		Values []float32 `json:"values"`
 		Bytes  string    `json:"bytes"`
@@ -110,6 +117,21 @@ func TestPublishedVectors(t *testing.T) {
 		sums, err := codectest.DecodeDelta(p, delta)
 		require.NoError(t, err)
 		require.Equal(t, expected, sums)
+	})
+	t.Run("keyframe", func(t *testing.T) {
+		keyframe := vectors.Keyframe
+		p, err := codec.NewPartitioning(keyframe.ParameterCount)
+		require.NoError(t, err)
+		version := make([]float32, keyframe.ParameterCount)
+		for index, value := range keyframe.NonZeroWeights {
+			version[index] = value
+		}
+		require.Equal(t, keyframe.WeightsDigest, RoundVersion(p, nil, version, keyframe.Grids))
+		content, err := hex.DecodeString(keyframe.Bytes)
+		require.NoError(t, err)
+		actual, err := ApplyDifference(p, make([]float32, len(version)), bytes.NewReader(content), keyframe.Grids)
+		require.NoError(t, err)
+		require.Equal(t, keyframe.WeightsDigest, actual)
 	})
 	t.Run("checkpoint", func(t *testing.T) {
 		var checkpoint bytes.Buffer
