@@ -81,9 +81,10 @@ names them as unavailable.`,
 	flags.DurationVar(&options.RegionRoundTrip, "region-round-trip", 0, "round trip between the three regions of the local servers, such as 80ms")
 	flags.Var(&options.MemberRoundTrips, "member-round-trip", "range of the round trips between a member and the servers, such as 50-150ms")
 	flags.Var(&options.MemberLoss, "member-loss", "packet loss on the members' links in each direction, such as 0.5%")
+	flags.IntVar(&options.MTU, "mtu", wan.DefaultMTU, "largest packet of the emulated network; 9000 saves most of its CPU time")
 	flags.StringVar(&options.Directory, "work-directory", os.TempDir(), "`directory` in which a temporary one holds the local cluster; its disk affects the results")
 	flags.BoolVar(&keepFiles, "keep", false, "keep the temporary directory, as after a violation")
-	for _, name := range []string{"faults", "fault-kinds", "coordinators", "aggregators", "stores", "server-cores", "server-mbit", "region-round-trip", "member-round-trip", "member-loss"} {
+	for _, name := range []string{"faults", "fault-kinds", "coordinators", "aggregators", "stores", "server-cores", "server-mbit", "region-round-trip", "member-round-trip", "member-loss", "mtu"} {
 		command.MarkFlagsMutuallyExclusive(clusterFlag, name)
 	}
 	for _, name := range []string{"duration", "agents", "hostile", "delaying", "cohort"} {

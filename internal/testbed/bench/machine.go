@@ -32,7 +32,7 @@ type MachineReport struct {
 func (r MachineReport) String() string {
 	text := fmt.Sprintf("%.1f cores busy, %d available, %.1f for the generator", r.BusyCoreCount, r.CoreCount, r.GeneratorCoreCount)
 	if r.Network != nil {
-		text += fmt.Sprintf("; packets %.1f ms late", 1000*r.Network.LatenessMeanSeconds)
+		text += fmt.Sprintf("; packets of %d bytes, %.1f ms late", r.Network.MTU, 1000*r.Network.LatenessMeanSeconds)
 	}
 	if r.IsDiskInMemory {
 		text += "; work directory in memory, so fsync is free"

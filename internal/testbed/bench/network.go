@@ -31,6 +31,9 @@ func (o Options) ValidateFields() error {
 	if o.RegionRoundTrip < 0 || o.RegionRoundTrip > wan.MaximumRoundTrip {
 		return fmt.Errorf("region round trip is %s, expected 0 to %s", o.RegionRoundTrip, wan.MaximumRoundTrip)
 	}
+	if o.MTU != 0 && (o.MTU < wan.DefaultMTU || o.MTU > wan.MaximumMTU) {
+		return fmt.Errorf("MTU is %d, expected %d to %d", o.MTU, wan.DefaultMTU, wan.MaximumMTU)
+	}
 	return o.Config.ValidateFields()
 }
 

@@ -34,6 +34,8 @@ type Options struct {
 	// ServerMbit limits each local server's link, and RegionRoundTrip separates the regions.
 	ServerMbit      float64
 	RegionRoundTrip time.Duration
+	// MTU is that of the emulated network, or 0 for wan.DefaultMTU.
+	MTU int
 	// Binary is the sparsemerge executable. The default is the running executable.
 	Binary string
 	// Injector, unless nil, controls the links and disks of the local cluster.
@@ -110,7 +112,7 @@ func (s *Session) startCluster(ctx context.Context) (err error) {
 	options := &s.options
 	clusterOptions := localcluster.Options{CoordinatorCount: options.CoordinatorCount, AggregatorCount: options.AggregatorCount, StoreCount: options.StoreCount, Binary: options.Binary}
 	if options.NeedsEmulatedNetwork() {
-		if options.Network, err = wan.NewNetwork(); err != nil {
+		if options.Network, err = wan.NewNetwork(cmp.Or(options.MTU, wan.DefaultMTU)); err != nil {
 			return err
 		}
 		clusterOptions.AllocateAddress = s.addServerHost

@@ -62,7 +62,7 @@ func createNamespace(configure func() error) (namespace *os.File, err error) {
 
 // createDevice returns the queues of a new TUN device, which has address and the default route of the thread's namespace.
 // It also runs extraCommand with ip. The caller must close the queues, also after an error.
-func createDevice(address netip.Addr, queueCount int, extraCommand string) (queues []*os.File, err error) {
+func createDevice(address netip.Addr, mtu, queueCount int, extraCommand string) (queues []*os.File, err error) {
 	request, err := unix.NewIfreq(deviceName)
 	if err != nil {
 		return nil, err
@@ -79,8 +79,8 @@ func createDevice(address netip.Addr, queueCount int, extraCommand string) (queu
 		}
 	}
 	command := exec.Command("ip", "-batch", "-")
-	command.Stdin = strings.NewReader(fmt.Sprintf("link set lo up\naddress add %[1]s/32 dev %[2]s\nlink set %[2]s txqueuelen %[3]d up\nroute add default dev %[2]s src %[1]s\n%[4]s\n",
-		address, deviceName, deviceQueueLength, extraCommand))
+	command.Stdin = strings.NewReader(fmt.Sprintf("link set lo up\naddress add %[1]s/32 dev %[2]s\nlink set %[2]s txqueuelen %[3]d mtu %[5]d up\nroute add default dev %[2]s src %[1]s\n%[4]s\n",
+		address, deviceName, deviceQueueLength, extraCommand, mtu))
 	if output, err := command.CombinedOutput(); err != nil {
 		return queues, fmt.Errorf("configure the TUN device with ip: %w: %s", err, output)
 	}

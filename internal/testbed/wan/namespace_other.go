@@ -17,4 +17,4 @@ func EnterPrivateNamespace() error { return errNotLinux }
 
 func createNamespace(func() error) (*os.File, error) { return nil, errNotLinux }
 
-func createDevice(netip.Addr, int, string) ([]*os.File, error) { return nil, errNotLinux }
+func createDevice(netip.Addr, int, int, string) ([]*os.File, error) { return nil, errNotLinux }

@@ -20,6 +20,8 @@ import (
 const (
 	// A device has several queues so that several cores forward its packets.
 	serverQueueCount, memberQueueCount = 2, 12
+	// DefaultMTU is that of Ethernet. MaximumMTU needs a fraction of the CPU time, but shortens TCP's slow start; see the journal.
+	DefaultMTU, MaximumMTU = 1500, 9000
 	// MaximumRoundTrip bounds a region's and a member's round trip.
 	MaximumRoundTrip = 2 * time.Second
 	memberPrefix     = "10.128.0.0/9"
@@ -58,6 +60,7 @@ type Filter func(source, destination netip.AddrPort, payloadSize int) bool
 type Network struct {
 	regionRoundTrip atomic.Int64
 	startTime       time.Time
+	mtu             int
 	local           *Host
 	hosts           sync.Map // netip.Addr to *Host
 	filter          atomic.Pointer[Filter]
@@ -72,6 +75,7 @@ type Network struct {
 
 // Statistics describe the emulation itself.
 type Statistics struct {
+	MTU         int   `json:"mtu"`
 	PacketCount int64 `json:"packet_count"`
 	// OverflowCount is the number of packets that a full link buffer dropped.
 	OverflowCount int64 `json:"overflow_count"`
@@ -81,15 +85,15 @@ type Statistics struct {
 
 // NewNetwork returns a network without hosts. The process must have called EnterPrivateNamespace, and can have one
 // Network at a time. The caller must call Close.
-func NewNetwork() (*Network, error) {
+func NewNetwork(mtu int) (*Network, error) {
 	if !isPrivateNamespace {
 		return nil, errors.New("an emulated network needs a process that has called EnterPrivateNamespace")
 	}
 	n := &Network{
-		startTime: time.Now(), local: &Host{Address: LocalAddress},
+		mtu: mtu, startTime: time.Now(), local: &Host{Address: LocalAddress},
 		lastNamespace: netip.MustParseAddr("10.1.0.0"), lastMember: netip.MustParsePrefix(memberPrefix).Addr(), closed: make(chan struct{}),
 	}
-	files, err := createDevice(n.local.Address, memberQueueCount, "route replace local "+memberPrefix+" dev lo")
+	files, err := createDevice(n.local.Address, n.mtu, memberQueueCount, "route replace local "+memberPrefix+" dev lo")
 	if n.attachDevice(n.local, Link{}, files); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
@@ -109,7 +113,7 @@ func (n *Network) addNamespace(host *Host, link Link) (_ *Host, err error) {
 	host.Address = n.lastNamespace
 	var files []*os.File
 	if host.namespace, err = createNamespace(func() (err error) {
-		files, err = createDevice(host.Address, serverQueueCount, "")
+		files, err = createDevice(host.Address, n.mtu, serverQueueCount, "")
 		return err
 	}); host.namespace != nil {
 		n.files = append(n.files, host.namespace)
@@ -169,7 +173,7 @@ func (n *Network) SetFilter(filter Filter) { n.filter.Store(&filter) }
 // GetStatistics returns the totals since the network was created.
 func (n *Network) GetStatistics() Statistics {
 	count := n.packetCount.Load()
-	return Statistics{count, n.overflowCount.Load(), tickPeriod.Seconds() * float64(n.latenessTicks.Load()) / float64(max(1, count))}
+	return Statistics{n.mtu, count, n.overflowCount.Load(), tickPeriod.Seconds() * float64(n.latenessTicks.Load()) / float64(max(1, count))}
 }
 
 // Close deletes the devices. A namespace ends with its last process.

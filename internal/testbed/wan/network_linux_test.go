@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"net"
@@ -23,6 +24,8 @@ import (
 
 var namespaceError error
 
+var mtu = flag.Int("mtu", DefaultMTU, "largest IP packet in the benchmarks")
+
 func TestMain(m *testing.M) {
 	namespaceError = EnterPrivateNamespace()
 	os.Exit(m.Run())
@@ -30,7 +33,7 @@ func TestMain(m *testing.M) {
 
 func startNetwork(t testing.TB) *Network {
 	clustertest.SkipIfUnavailable(t, "an emulated network", namespaceError)
-	network, err := NewNetwork()
+	network, err := NewNetwork(*mtu)
 	require.NoError(t, err)
 	network.SetRegionRoundTrip(80 * time.Millisecond)
 	t.Cleanup(func() { require.NoError(t, network.Close()) })
@@ -160,4 +163,20 @@ func BenchmarkKnownTransfers(b *testing.B) {
 			b.ReportMetric(1000*network.GetStatistics().LatenessMeanSeconds, "lateness-ms")
 		})
 	}
+}
+
+// BenchmarkForwardingCost reports the CPU time of concurrent downloads at 20 Mbit/s, that of both TCP stacks included.
+func BenchmarkForwardingCost(b *testing.B) {
+	const memberCount, size = 60, 8_000_000
+	network := startNetwork(b)
+	server, pairs := addServer(b, network, 0, Link{}), make([][2]net.Conn, memberCount)
+	for index := range pairs {
+		pairs[index][1], pairs[index][0] = connectHosts(b, network.AddMember(Link{20, 100 * time.Millisecond, 0.005}), server)
+	}
+	var before, after unix.Rusage
+	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &before))
+	transferBytes(b, size, pairs...)
+	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &after))
+	b.ReportMetric(float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano())/(memberCount*size), "CPU-s/GB")
+	b.ReportMetric(float64(network.GetStatistics().PacketCount)/(memberCount*size/1e6), "packets/MB")
 }
