@@ -18,6 +18,8 @@ An advisory order alone fails invariant 9: members that ignore it fill the quoru
 | Priority only after two misses | not built: beside members that upload at once, a slow one is saved in every third round in place of every second |
 | **Priority after one miss, but as many such members as there are spares may miss again** | chosen. It needs no rule about the sender |
 
+**A wrong guess:** that the spares would displace different members each time. With a fixed order of arrival, the last 12 of 400 were saved in 17 of 50 rounds. A member below 85% of the average share is therefore not displaced.
+
 An update without a slot is *pending*, the state that `minimum_updates` already needed. It is replicated like any other, and a later entry saves it. A replica therefore keeps no content and proposes nothing twice.
 The price is that the uploads of clients that ignore their standby are always replicated; the gate used to drop some of them.
 

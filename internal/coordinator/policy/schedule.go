@@ -15,6 +15,8 @@ import (
 const (
 	// sparePercent of the quorum is selected beyond it.
 	sparePercent = 5
+	// No spare replaces a member that is saved less often than lowestSharePercent of the average.
+	lowestSharePercent = 85
 	// timeoutPercent is the timeout of the selected members, in percent of the round's length.
 	timeoutPercent = 110
 	// latestTimeoutPercent of the deadline leaves the rest to the uploads of substitutes.
@@ -66,7 +68,7 @@ func selectUploaders(run *round.Run, next *round.Round) round.Uploaders {
 	for index, entry := range listQueue(run, next) {
 		if entry.lastSavedRound < version && behindCount < quorumCount+uploaders.SpareCount {
 			uploaders.Behind.AddMember(entry.member)
-			if behindCount++; entry.lastSavedRound+1 < version && overdueCount < quorumCount {
+			if behindCount++; overdueCount < quorumCount && isOverdue(run, run.Participants[entry.member]) {
 				uploaders.Overdue.AddMember(entry.member)
 				overdueCount++
 			}
@@ -76,6 +78,13 @@ func selectUploaders(run *round.Run, next *round.Round) round.Uploaders {
 		uploaders.Selected.AddMember(entry.member)
 	}
 	return uploaders
+}
+
+// isOverdue reports whether a member that missed the last round must not miss the next. Without the test of its share, the
+// members that always arrive last would be saved only in every third round.
+func isOverdue(run *round.Run, participant round.Participant) bool {
+	return participant.LastSavedRound+1 < run.GetVersion() ||
+		100*100*participant.SavedCount < lowestSharePercent*run.Settings.QuorumPercent*participant.EligibleCount
 }
 
 type queueEntry struct {

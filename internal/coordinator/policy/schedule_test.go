@@ -66,7 +66,7 @@ func TestFewUploadsAreStaleAndEveryMemberIsSaved(t *testing.T) {
 			for member, participant := range c.run.Participants {
 				if member%10 != 0 {
 					require.LessOrEqual(t, participant.LongestMissedStreak, 4, "member %d", member)
-					require.GreaterOrEqual(t, participant.SavedCount, roundCount/3, "member %d", member)
+					require.InDelta(t, 0.63*roundCount, participant.SavedCount, 0.2*roundCount, "member %d", member)
 				}
 			}
 		})

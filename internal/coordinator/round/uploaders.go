@@ -13,7 +13,7 @@ import (
 // Uploaders are the members that the leader has selected for a round, and whose updates have not arrived yet. The other
 // members are on standby. See journal/selected-uploaders.md.
 type Uploaders struct {
-	// Selected includes Behind, which missed the last round, and that includes Overdue, which also missed the one before.
+	// Selected includes Behind, which missed the last round, and that includes Overdue, which must not miss this one.
 	Selected MemberSet `json:"selected,omitempty"`
 	Behind   MemberSet `json:"behind,omitempty"`
 	Overdue  MemberSet `json:"overdue,omitempty"`

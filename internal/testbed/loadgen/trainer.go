@@ -189,7 +189,7 @@ func (t *Trainer) checkTask(ctx context.Context, task *agent.Task) error {
 			return err
 		}
 	}
-	for w.checkedVersion.Load() < task.Version {
+	for w.checkedVersion.Load() < task.Round-1 {
 		if !wait.SleepForDuration(ctx, checkPollPeriod) {
 			return ctx.Err()
 		}
@@ -205,7 +205,7 @@ func (t *Trainer) checkTask(ctx context.Context, task *agent.Task) error {
 	if isAccepted {
 		t.addLastDelta(previous.Plan, state.Records)
 	}
-	t.subtractSavedUpdates(task.Version)
+	t.subtractSavedUpdates(task.Round - 1)
 	if guarantee, err := t.checkResidual(state, task, isAccepted); err != nil {
 		w.Checker.ReportViolation(guarantee, "agent %d at the task of round %d: %v", t.member, task.Round, err)
 	}
