@@ -44,7 +44,7 @@ func (c *coordinator) addNextRound(command *round.Publish) (sinceClose time.Dura
 		}
 		command.TrainedTime = policy.ComputeTrainedTime(run, c.machine.clock.closeTime)
 		command.Correction = policy.PlanCorrection(run)
-		command.Opening = planOpening(state, run.PreviewVersion(command), sinceClose)
+		command.Opening = planOpening(state, run.SimulatePublication(command), sinceClose)
 	})
 	return sinceClose
 }

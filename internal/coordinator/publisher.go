@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"log/slog"
 	"math"
 	"time"
 
@@ -20,11 +21,25 @@ import (
 // publisher is the leader's task that merges and publishes closed rounds. The result depends only on
 // the committed round, so a new leader that repeats the work produces the same manifest.
 type publisher struct {
-	*coordinator
+	service publisherService
+	machine *machine
+	node    *replica.Node
+	pool    *mergepool.Pool
+	weights *weightsCache
+	logger  *slog.Logger
 	// prepared is kept until it is committed, because the weights cache has already advanced to it.
 	prepared *publication
 	// prefetched is the job that the aggregators were last told about.
 	prefetched mergepool.Job
+}
+
+// publisherService is what the publisher needs of the coordinator.
+type publisherService interface {
+	getChecksumKey(current *round.Round) [32]byte
+	getPartitioning(parameterCount int) (*codec.Partitioning, error)
+	signManifest(manifest protocol.Manifest) (blob replica.Blob, keyEpoch uint64, _ error)
+	addNextRound(command *round.Publish) (sinceClose time.Duration)
+	executeCommand(ctx context.Context, command *round.Command, blobs ...replica.Blob) (round.Result, error)
 }
 
 type publication struct {
@@ -80,7 +95,7 @@ func (p *publisher) advanceRound(ctx context.Context) error {
 	p.machine.readState(func(state *round.State) {
 		if run := state.GetLastRun(); run != nil && run.Round != nil {
 			current = readUnpublishedRound(run)
-			current.job.ChecksumKey, current.job.Directory = p.getChecksumKey(run.Round), state.Stores
+			current.job.ChecksumKey, current.job.Directory = p.service.getChecksumKey(run.Round), state.Stores
 			if outcome := current.outcome; outcome.SavedCount > 0 {
 				current.manifest.Quorum = protocol.Quorum{RosterCount: outcome.RosterCount, QuorumCount: outcome.QuorumCount, RosterWeight: outcome.RosterWeight}
 			}
@@ -105,19 +120,19 @@ func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound)
 			return fmt.Errorf("prepare version %d: %w", current.manifest.Version, err)
 		}
 	}
-	signed, keyEpoch, err := p.signManifest(p.prepared.manifest)
+	signed, keyEpoch, err := p.service.signManifest(p.prepared.manifest)
 	if err != nil {
 		return fmt.Errorf("sign version %d: %w", current.manifest.Version, err)
 	}
 	command := p.prepared.command
 	command.Manifest = signed.Digest
-	prepareTime := p.addNextRound(&command)
+	prepareTime := p.service.addNextRound(&command)
 	start := time.Now()
-	if _, err := p.executeCommand(ctx, &round.Command{Publish: &command, KeyEpoch: keyEpoch}, append(p.prepared.blobs, signed)...); err != nil {
+	if _, err := p.service.executeCommand(ctx, &round.Command{Publish: &command, KeyEpoch: keyEpoch}, append(p.prepared.blobs, signed)...); err != nil {
 		return fmt.Errorf("publish version %d: %w", command.Round, err)
 	}
 	p.prepared = nil
-	p.Logger.Info("published version", "run", command.Run, "version", command.Round, "saved_count", command.Publication.SavedCount,
+	p.logger.Info("published version", "run", command.Run, "version", command.Round, "saved_count", command.Publication.SavedCount,
 		"delta_bytes", command.Delta.Size, "preview_bytes", command.Publication.PreviewBytes, "scale", command.Publication.Scale, "merge_seconds", command.Publication.MergeSeconds,
 		"prepare_seconds", prepareTime.Seconds(), "commit_seconds", time.Since(start).Seconds())
 	return nil
@@ -128,7 +143,7 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 	start := time.Now()
 	prepared := &publication{manifest: current.manifest}
 	manifest, command := &prepared.manifest, &prepared.command
-	previous, _, err := p.GetManifest(ctx, manifest.Run, manifest.Version-1)
+	previous, _, err := p.weights.source.GetManifest(ctx, manifest.Run, manifest.Version-1)
 	if err != nil {
 		return nil, err
 	}
@@ -166,7 +181,7 @@ func (p *publisher) applySums(ctx context.Context, prepared *publication, sums [
 		prepared.blobs = append(prepared.blobs, blob)
 		return protocol.BlobReference{Digest: blob.Digest, Size: int64(len(content))}, err
 	}
-	partitioning, err := p.getPartitioning(len(sums))
+	partitioning, err := p.service.getPartitioning(len(sums))
 	if err != nil {
 		return err
 	}

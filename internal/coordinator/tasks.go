@@ -33,7 +33,8 @@ type task struct {
 }
 
 func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
-	publisher, follower := &publisher{coordinator: c}, c.newVersionFollower()
+	publisher := &publisher{service: c, machine: c.machine, node: c.node, pool: c.pool, weights: &c.weights, logger: c.Logger}
+	follower := c.newVersionFollower()
 	opener := &roundOpener{machine: c.machine, collectReadiness: c.collectReadiness, executeCommand: c.executeCommand}
 	contacts := &contactRecorder{machine: c.machine, queryPeers: c.queryPeers, executeCommand: c.executeCommand}
 	for _, work := range []task{

@@ -80,6 +80,8 @@ type agent struct {
 	// isEvaluationCanceled holds from a report that was canceled or met a hold until the next loss or request for a result.
 	isEvaluationCanceled atomic.Bool
 
+	// finalCandidate is the last candidate of a finished run, until the result is known, which it may be.
+	finalCandidate atomic.Pointer[downloadedVersion]
 	// finishedTask is the last task of a finished run that this process has issued.
 	finishedTask atomic.Pointer[Task]
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/adapter"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -17,6 +18,12 @@ const (
 )
 
 var errCandidateObsolete = errors.New("the cluster no longer needs an earlier version from this member")
+
+type downloadedVersion struct {
+	run     protocol.RunID
+	number  uint32
+	content adapter.Version
+}
 
 // GetCandidate returns an earlier version that the trainer must evaluate, or no values.
 func (c *TrainerClient) GetCandidate(ctx context.Context, run protocol.RunID) (vector Vector, err error) {
@@ -50,6 +57,9 @@ func (a *agent) handleCandidate(request *http.Request) (any, error) {
 	}
 	if err != nil {
 		return nil, convertMissingRun(run, err)
+	}
+	if view := a.view.Load(); view != nil && view.RunState == protocol.RunFinished {
+		a.finalCandidate.Store(&downloadedVersion{run, *candidate.Version, version})
 	}
 	vector := &startPoint{version: *candidate.Version, weights: newSharedVector(version.Values)}
 	vector.weights.addReader()

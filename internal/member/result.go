@@ -54,6 +54,7 @@ func (a *agent) handleResult(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer a.finalCandidate.Store(nil)
 	if selected.IsUndecided && request.URL.Query().Has(lastParameter) {
 		selected.Version = selected.LastVersion
 	}
@@ -70,6 +71,7 @@ func (a *agent) handleResult(request *http.Request) (any, error) {
 
 // handleAdapter serves a trainer that has no model of the run.
 func (a *agent) handleAdapter(request *http.Request) (any, error) {
+	defer a.finalCandidate.Store(nil)
 	run, selected, _, err := a.waitForResult(request)
 	if err != nil || selected.IsUndecided || request.URL.Query().Get("held_version") == strconv.FormatUint(uint64(selected.Version), 10) {
 		return adapterResult{RunResult: selected}, err
@@ -136,6 +138,9 @@ func convertMissingRun(run protocol.RunID, err error) error {
 
 // downloadResult returns the verified result without its coordinate map.
 func (a *agent) downloadResult(ctx context.Context, run protocol.RunID, selected protocol.RunResult) (adapter.Version, error) {
+	if held := a.finalCandidate.Load(); held != nil && held.run == run && held.number == selected.Version {
+		return held.content, nil
+	}
 	a.logger.Warn("downloading the run's result", "version", selected.Version, "last_version", selected.LastVersion)
 	return a.downloadEarlierVersion(ctx, run, selected.Version)
 }

@@ -87,7 +87,7 @@ func (c *consortium) preparePublication(closeTime time.Duration) *round.Command 
 		command.Delta = protocol.BlobReference{Digest: digest.ComputeSHA256(fmt.Append(nil, command.Round)), Size: deltaSize}
 		command.Publication.SavedCount = len(c.run.Round.Saved)
 	}
-	command.Opening = c.planRound(c.run.PreviewVersion(command))
+	command.Opening = c.planRound(c.run.SimulatePublication(command))
 	return &round.Command{Publish: command}
 }
 

@@ -65,7 +65,7 @@ func TestTheServersTimeIsPartOfAPipelinedRoundWhileAnUploadStillFits(t *testing.
 		c := newConsortium(t, 10)
 		c.openRound()
 		c.submitUpdates(c.listRoster(), 0)
-		published := c.run.PreviewVersion(c.preparePublication(0).Publish)
+		published := c.run.SimulatePublication(c.preparePublication(0).Publish)
 		next := policy.PlanRound(c.state, published, sinceClose*time.Millisecond, digest.Digest{}, func(recipe.Settings, recipe.State, recipe.RoundInput) protocol.Plan { return testPlan })
 		require.Equal(t, expectedTarget*time.Millisecond, next.Target)
 	}

@@ -65,7 +65,7 @@ func newSimulationWithSettings(seed uint64, settings protocol.RunSettings, minim
 
 func (s *simulation) publishRound() {
 	command := &round.Publish{Round: s.run.Round.Descriptor.Round, Publication: protocol.Publication{SavedCount: len(s.run.Round.Saved)}}
-	preview := s.run.PreviewVersion(command)
+	preview := s.run.SimulatePublication(command)
 	command.Opening = round.NewOpening(s.state, preview, planRound(s.state, preview, 0))
 	s.state.ApplyCommand(&round.Command{Publish: command})
 }

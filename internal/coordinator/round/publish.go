@@ -63,13 +63,13 @@ func (c *Publish) computeDecision(s *State, _ *Command) (decision, error) {
 	}), nil
 }
 
-// PreviewVersion returns a copy of the run with the version that command publishes, from which the next round is planned.
-func (r *Run) PreviewVersion(command *Publish) *Run {
-	preview := *r
-	preview.Manifests, preview.RecentRoundTimes = slices.Clip(r.Manifests), slices.Clip(r.RecentRoundTimes)
-	preview.Participants, preview.Retained.Deltas = maps.Clone(r.Participants), maps.Clone(r.Retained.Deltas)
-	preview.addVersion(command)
-	return &preview
+// SimulatePublication returns a copy of the run with the version that command publishes, from which the next round is planned.
+func (r *Run) SimulatePublication(command *Publish) *Run {
+	published := *r
+	published.Manifests, published.RecentRoundTimes = slices.Clip(r.Manifests), slices.Clip(r.RecentRoundTimes)
+	published.Participants, published.Retained.Deltas = maps.Clone(r.Participants), maps.Clone(r.Retained.Deltas)
+	published.addVersion(command)
+	return &published
 }
 
 func (r *Run) addVersion(command *Publish) {

@@ -246,7 +246,7 @@ func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
 			command.Publication.SavedCount = len(run.Round.Saved)
 		}
 		if run.Round != nil {
-			preview := run.PreviewVersion(command)
+			preview := run.SimulatePublication(command)
 			command.Opening = round.NewOpening(s.state, preview, planRound(s.state, preview, s.getSeconds("since-close")))
 			command.SettingsRevision = revision
 		}
