@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"crypto/ed25519"
 	"io"
 	"net/http"
 	"testing"
@@ -56,4 +57,21 @@ func TestCacheServesOnlyDownloadsAndObeysRevocations(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEqual(t, http.StatusOK, f.requestCachedBlob(active, removed, delta))
 	require.Equal(t, http.StatusOK, f.requestCachedBlob(active, kept, delta))
+}
+
+func TestCacheRefusesAReplacedKeyOnceTheCommandHasReturned(t *testing.T) {
+	t.Parallel()
+	f := startRun(t, 2, func(*protocol.RunSettings) {})
+	plan, err := f.members[0].GetPlan(f.getContext(), f.run, 0, nil)
+	require.NoError(t, err)
+	rotateKey := func() {
+		rotation := protocol.NewKeyRotation(f.members[1].key.Public().(ed25519.PublicKey), f.createMember().key)
+		require.NoError(t, f.members[1].RotateKey(f.getContext(), rotation))
+	}
+	for index, replaceKey := range []func(){f.reinviteMember, rotateKey} {
+		previous, cache := f.members[index], f.cluster.Aggregators[index]
+		require.Equal(t, http.StatusOK, f.requestCachedBlob(previous, cache, plan.Checkpoint.Digest))
+		replaceKey()
+		require.Equal(t, http.StatusUnauthorized, f.requestCachedBlob(previous, cache, plan.Checkpoint.Digest))
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,9 +13,6 @@ import (
 	"sparsemerge/internal/learning/screening"
 	"sparsemerge/internal/merging"
 )
-
-// measureTimeout ends the wait for aggregators that do not answer.
-const measureTimeout = 10 * time.Second
 
 // MeasureUpdates returns the report of request, whose lists may have any length. Each group of updates is measured by two
 // aggregators, so that one cannot get a member limited or cleared. This process measures a group for which two do not agree.
@@ -54,7 +50,7 @@ func (p *Pool) MeasureUpdates(ctx context.Context, request merging.MeasureReques
 
 // measureTwice asks the addresses at even and at odd indices for one report each.
 func (p *Pool) measureTwice(ctx context.Context, addresses []string, request merging.MeasureRequest) (screening.Report, error) {
-	ctx, cancel := context.WithTimeout(ctx, measureTimeout)
+	ctx, cancel := context.WithTimeout(ctx, p.timeouts.stall)
 	defer cancel()
 	var halves [2][]string
 	for index, address := range addresses {

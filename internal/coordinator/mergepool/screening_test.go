@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -37,10 +38,11 @@ func TestNoAggregatorCanChangeAMeasurement(t *testing.T) {
 		"wrong score": {rewriteReport(func(report *screening.Report) { report.Measurements[0].ZScores[1] = -100 }), true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			cluster := newTestCluster(t)
+			cluster.pool.timeouts.stall = 4 * waitTimeout
 			cluster.startAggregators(4)[0].interceptRequests(testCase.intercept)
-			job := cluster.createJob("a", merging.MaximumMeasureCount+3)
+			job := cluster.createJob("a", 7)
+			job.Payloads = slices.Repeat(job.Payloads, 1+merging.MaximumMeasureCount/7)
 			request := merging.MeasureRequest{
 				ParameterCount: testParameterCount, Sample: screening.Sample{Partitions: []int{3, 4, 5}, HashSeed: 1}, Directory: job.Directory, Candidates: job.Payloads[2:6], Updates: job.Payloads,
 			}
@@ -48,7 +50,7 @@ func TestNoAggregatorCanChangeAMeasurement(t *testing.T) {
 			require.NoError(t, err)
 			require.Greater(t, expected.Measurements[2].ZScores[0], 5.0, "an update agrees with itself")
 			if !testCase.involvesLeader {
-				cluster.pool.config.Worker = nil
+				cluster.pool.config.Worker.Client = &http.Client{Transport: new(http.Transport)} // It trusts no store.
 			}
 			actual, err := cluster.pool.MeasureUpdates(t.Context(), request)
 			require.NoError(t, err)
