@@ -107,15 +107,15 @@ func (s *Session) FinishRun(ctx context.Context) Report {
 // waitForAgents waits until every agent has offered a task, and so had its residual checked, after the last round.
 func (s *Session) waitForAgents(ctx context.Context) error {
 	version := s.Workload.GetProgress().Version
+	isUnchecked := func(trainer *loadgen.Trainer) bool { return trainer.GetCheckedRound() <= version }
 	for {
-		index := slices.IndexFunc(s.Trainers, func(trainer *loadgen.Trainer) bool { return trainer.GetCheckedRound() <= version })
+		index := slices.IndexFunc(s.Trainers, isUnchecked)
 		if index < 0 {
 			return nil
 		}
 		err := s.Workload.CheckNewVersions(ctx)
 		if err == nil && s.options.Network != nil { // An agent on a slow link can be saved from its residual, and then has no task in that round.
-			nextVersion := s.Workload.GetProgress().Version + 1
-			err = s.Workload.RunRounds(ctx, func() bool { return s.Workload.GetProgress().Version >= nextVersion })
+			err = s.Workload.RunRounds(ctx, func() bool { return !slices.ContainsFunc(s.Trainers, isUnchecked) })
 		}
 		if err != nil {
 			return fmt.Errorf("%s offered no task after version %d: %w; the end of its log:\n%s", s.agents[index].Name, version, err, s.agents[index].ReadLogTail())

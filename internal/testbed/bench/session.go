@@ -15,6 +15,7 @@ import (
 	"sparsemerge/internal/member"
 	"sparsemerge/internal/operator"
 	"sparsemerge/internal/operator/localcluster"
+	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/testbed/loadgen"
 	"sparsemerge/internal/testbed/wan"
 )
@@ -143,8 +144,9 @@ func (s *Session) startAgent(ctx context.Context, name string, invitation protoc
 	}
 	process := &localcluster.Process{Name: name, Binary: cmp.Or(s.options.Binary, executable), LogPath: filepath.Join(s.options.Directory, name+".log")}
 	var host *wan.Host
+	link := s.options.GetMemberLink(0)
 	if network := s.options.Network; network != nil {
-		if host, err = network.AddAgent(s.options.GetMemberLink(0)); err != nil {
+		if host, err = network.AddAgent(wan.Link{RoundTrip: link.RoundTrip}); err != nil {
 			return nil, err
 		}
 	}
@@ -163,7 +165,15 @@ func (s *Session) startAgent(ctx context.Context, name string, invitation protoc
 	}
 	s.agents = append(s.agents, process)
 	return func() {
-		s.Trainers = append(s.Trainers, s.Workload.StartTrainer(dataDirectory, identity.Member))
+		trainer := s.Workload.StartTrainer(dataDirectory, identity.Member)
+		if s.Trainers = append(s.Trainers, trainer); host != nil {
+			go func() { // Like the simulated members, an agent gets version 0 without a limit.
+				for trainer.GetCheckedRound() == 0 && ctx.Err() == nil {
+					wait.SleepForDuration(ctx, pollPeriod)
+				}
+				host.SetLink(link)
+			}()
+		}
 	}, process.StartProcess()
 }
 

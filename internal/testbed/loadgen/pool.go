@@ -64,7 +64,7 @@ func (g *generator) buildPool(key poolKey) (*segmentPool, error) {
 	shared := g.model.buildProfile(buildLayout(length), g.seed, key.profileRound, density)
 	shared.signAgreement = 0.5
 	// Two members draw the same segment with a probability that equals the model's cosine of their updates.
-	pairCount := min(max(int(1/(density*math.Pow(2*g.model.signAgreement-1, 2))), minimumPairCount), maximumPairCount)
+	pairCount := min(max(int(1/g.model.computeCosine(density)), minimumPairCount), maximumPairCount)
 	pool, failures := &segmentPool{entries: make([]codec.Entries, 2*pairCount)}, make([]error, pairCount)
 	parallel.RunLoop(pairCount, func(pair int) {
 		random := rand.New(rand.NewPCG(g.seed, uint64(key.profileRound)<<32|1<<31|uint64(pair)))

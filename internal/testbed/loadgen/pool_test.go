@@ -1,7 +1,6 @@
 package loadgen
 
 import (
-	"math"
 	"slices"
 	"testing"
 
@@ -45,6 +44,6 @@ func TestComposedUpdatesAreFullDistinctAdmissibleAndAgreeAsTheModelSays(t *testi
 		peak, cosine := float64(slices.Max(layerCounts)*layerCount)/float64(entryCount), (sumSquares/ownSquares-1)/(memberCount-1)
 		require.InEpsilon(t, expectedPeak, peak, 0.3, "busiest layer over the mean in round %d", round)
 		density := float64(plan.EntryLimit*max(1, plan.PartitionPeriod)) / float64(config.ParameterCount)
-		require.InEpsilon(t, density*math.Pow(2*g.model.signAgreement-1, 2), cosine, 0.6, "mean cosine in round %d", round)
+		require.InEpsilon(t, g.model.computeCosine(density), cosine, 0.6, "mean cosine in round %d", round)
 	}
 }

@@ -44,6 +44,12 @@ type profile struct {
 	signAgreement float64
 }
 
+// computeCosine returns the expected cosine of two updates that each have the share density of the coordinates.
+func (m updateModel) computeCosine(density float64) float64 {
+	meanSign := 2*m.signAgreement - 1
+	return density * meanSign * meanSign
+}
+
 func isConcentratedRound(round uint32) bool { return round%concentratedPeriod == 2 }
 
 // drawLogNormal returns a log-normal variate with mean 1.

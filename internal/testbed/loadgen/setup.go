@@ -229,7 +229,7 @@ func (w *Workload) createAndDownloadRun(ctx context.Context) (err error) {
 		return err
 	}
 	defer w.isShaped.Store(true)
-	return w.runOnMembers(ctx, func(ctx context.Context, m *member) (err error) {
+	return w.runOnMembers(ctx, func(_ context.Context, m *member) (err error) {
 		if m.index%((len(w.members)+applierCount-1)/applierCount) != 0 || (m.index > 0 && w.config.ParameterCount > singleApplierSize) {
 			return nil
 		}

@@ -20,8 +20,10 @@ import (
 const (
 	// A device has several queues so that several cores forward its packets.
 	serverQueueCount, memberQueueCount = 2, 12
-	// DefaultMTU is that of Ethernet. MaximumMTU needs a fraction of the CPU time, but shortens TCP's slow start; see the journal.
-	DefaultMTU, MaximumMTU = 1500, 9000
+	// DefaultMTU is that of Ethernet.
+	DefaultMTU = 1500
+	// MaximumMTU needs a fraction of the CPU time, but shortens TCP's slow start; see the journal.
+	MaximumMTU = 9000
 	// MaximumRoundTrip bounds a region's and a member's round trip.
 	MaximumRoundTrip = 2 * time.Second
 	memberPrefix     = "10.128.0.0/9"

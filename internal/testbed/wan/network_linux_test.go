@@ -22,17 +22,17 @@ import (
 	"sparsemerge/internal/platform/tcp"
 )
 
-var namespaceError error
+var errNoNamespace error
 
 var mtu = flag.Int("mtu", DefaultMTU, "largest IP packet in the benchmarks")
 
 func TestMain(m *testing.M) {
-	namespaceError = EnterPrivateNamespace()
+	errNoNamespace = EnterPrivateNamespace()
 	os.Exit(m.Run())
 }
 
 func startNetwork(t testing.TB) *Network {
-	clustertest.SkipIfUnavailable(t, "an emulated network", namespaceError)
+	clustertest.SkipIfUnavailable(t, "an emulated network", errNoNamespace)
 	network, err := NewNetwork(*mtu)
 	require.NoError(t, err)
 	network.SetRegionRoundTrip(80 * time.Millisecond)
