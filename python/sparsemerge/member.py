@@ -188,6 +188,7 @@ class Member:
                 self._agent, task, model, public_tokens, evaluate, rehearsal.measure_damage, is_private=bool(privacy)
             )
             rounds = RoundLoop(self._agent, task, model, layout, probe_tokens, evaluator, rehearsal, privacy)
+            rounds.coordinate_map = self.coordinate_map
             self.losses, self.result_version = evaluator.losses, None
             yield from self._iterate_until_result(rounds, layout, last_if_undecided=not evaluator.has_sample)
             map_tensor = (self.coordinate_map or CoordinateMap({})).map_tensor

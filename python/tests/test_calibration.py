@@ -65,7 +65,9 @@ def test_calibration_keeps_the_model_and_normalizes_its_sensitivity(base_directo
     coordinate_map = CoordinateMap.read_file(tmp_path / "map", layout)
     vector = coordinate_map.invert_values(layout, calibration.plain_values)
     with coordinate_map.attach_to_model(model, layout):
-        layout.load_values(vector + 0.003 * torch.randn_like(vector))
+        parts = (part for _, part in layout.split_values(step := torch.randn_like(vector)))
+        coordinate_map.precondition_gradients(dict(zip(layout.names, parts, strict=True)))
+        layout.load_values(vector + 0.003 * step / step.std())
         # Half of the curvature's trace, 333, times the variance of the step.
         assert 0.5 < expected.compute_divergence(compute_predictions(model, tokens)) / 0.0015 < 3
         layout.load_values(vector)

@@ -43,6 +43,16 @@ def test_run_is_charged_the_map_and_each_round(has_overlap, expected_times, expe
     assert clock.elapsed_seconds == pytest.approx(expected_seconds)
 
 
+def test_preconditioner_delays_no_start_and_takes_half_of_the_link():
+    clock = RunClock(create_options(step_seconds=1), PARAMETER_COUNT, 50_000, preconditioner_byte_count=15_000)
+    times = []
+    for _ in range(4):
+        times.append((clock.elapsed_seconds, clock.preconditioner_seconds))
+        clock.start_round(10, has_overlap=True)
+        clock.finish_round(1000, 5000)
+    assert times == [pytest.approx(pair) for pair in [(35, 15), (48, 8), (61, 1), (71, 0)]]
+
+
 def test_member_spends_all_its_time_on_whole_steps_and_charges():
     clock, step_counts = MemberClock(12, RelativeCosts(map_multiplications=0.25, probe_pass=0.5, shrinkage=0.125)), []
     for _ in range(225):

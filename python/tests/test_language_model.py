@@ -67,7 +67,7 @@ def test_fused_layers_have_the_stock_gradients(base_directory, architecture, opt
 def test_16_bit_checkpoint_with_checkpointing_and_a_map_has_the_stock_gradients(
     monkeypatch, map_batch_size, dtype, tolerance
 ):
-    monkeypatch.setattr("sparsemerge.training.factor_cache.CPU_BATCH_SIZE", map_batch_size)
+    monkeypatch.setattr("sparsemerge.training.preconditioner.CPU_BATCH_SIZE", map_batch_size)
     reference, model = create_llama(torch.bfloat16).float(), create_llama(torch.bfloat16)
     model.config.use_cache = False
     prepare_model(model, DEVICE, dtype)
@@ -129,10 +129,13 @@ def test_reserved_memory_covers_the_factors_of_a_calibrated_map():
     model = create_llama(r=2)
     layout = AdapterLayout(model)
     tokens = torch.randint(model.config.vocab_size, (64, 32))
-    tensor_maps = calibrate_coordinates(model, layout, tokens).coordinate_map.tensor_maps.values()
+    coordinate_map = calibrate_coordinates(model, layout, tokens).coordinate_map
     factor_bytes = 4 * sum(
-        decompress_levels(item.file_entries["factors"], len(item.file_entries["diagonal"])).numel()
-        for item in tensor_maps
+        decompress_levels(factors, 1).numel()
+        for factors in (
+            *(item.file_entries["factors"] for item in coordinate_map.tensor_maps.values()),
+            *coordinate_map.preconditioner_factors.values(),
+        )
     )
     adapter_bytes = 4 * layout.parameter_count
     map_bytes = memory.count_reserved_bytes(model) - memory.ADAPTER_COPY_COUNT * adapter_bytes

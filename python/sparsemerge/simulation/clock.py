@@ -93,11 +93,16 @@ class MemberClock:
 class RunClock:
     """The modeled time of the product's arm. Without --step-seconds, only rounds of a fixed length are charged."""
 
-    def __init__(self, options: SimulationOptions, parameter_count: int, map_byte_count: int) -> None:
+    def __init__(
+        self, options: SimulationOptions, parameter_count: int, map_byte_count: int, preconditioner_byte_count: int = 0
+    ) -> None:
         self._is_timed = options.step_seconds is not None
         # At this speed, the run's adapter has the transfer times of the reference adapter.
         self.bits_per_second = REFERENCE_BITS_PER_SECOND * parameter_count / REFERENCE_PARAMETER_COUNT
-        self.map_download_seconds = 8 * map_byte_count / self.bits_per_second if self._is_timed else 0.0
+        seconds_per_byte = 8 / self.bits_per_second if self._is_timed else 0.0
+        self.map_download_seconds = (map_byte_count - preconditioner_byte_count) * seconds_per_byte
+        # What remains of the preconditioner's download, which shares the link with the rounds.
+        self.preconditioner_seconds = preconditioner_byte_count * seconds_per_byte
         self.elapsed_seconds = self.map_download_seconds
         self._has_overlap = False
         self._training_seconds = self._transfer_seconds = 0.0
@@ -112,9 +117,13 @@ class RunClock:
 
     def finish_round(self, upload_byte_count: int, download_byte_count: int) -> None:
         """Adds the round to `elapsed_seconds`."""
-        self._transfer_seconds = 8 * (upload_byte_count + download_byte_count) / self.bits_per_second + SERVER_SECONDS
+        link_seconds = 8 * (upload_byte_count + download_byte_count) / self.bits_per_second
+        # Two connections get equal shares of a link.
+        self._transfer_seconds = link_seconds + min(link_seconds, self.preconditioner_seconds) + SERVER_SECONDS
         durations = self._training_seconds, self._transfer_seconds
-        self.elapsed_seconds += max(durations) if self._has_overlap else sum(durations)
+        round_seconds = max(durations) if self._has_overlap else sum(durations)
+        self.elapsed_seconds += round_seconds
+        self.preconditioner_seconds = max(0.0, self.preconditioner_seconds - (round_seconds - link_seconds))
 
 
 @dataclasses.dataclass(frozen=True)

@@ -30,6 +30,7 @@ class TrainingJob:
         start_path: The round's start point, to which the member moves when `schedule` says so.
         sizes: The round's step sizes. With overlap, they arrive during the first step.
         has_int8_delta: As in a pipelined trainer, the delta is rounded and its error stays in the next change.
+        has_preconditioner: The end of the coordinate map's file has arrived.
     """
 
     member: SimulatedMember
@@ -43,6 +44,7 @@ class TrainingJob:
     attack: str | None = None
     privacy: PrivateRound | None = None
     adam_betas: tuple[float, float] = ROUND_ADAM_BETAS
+    has_preconditioner: bool = True
 
 
 @dataclasses.dataclass(frozen=True)
@@ -168,7 +170,8 @@ class LocalTraining:
                 job.controller.add_tokens(self.options.batch_size * self.options.sequence_length)
         if rows:
             batch = Batch.from_examples(self.train.select_rows(np.concatenate(rows)))
-            self.trainer.run_step(adapters, states, batch, [job.controller.learning_rate for job in jobs])
+            learning_rates = [job.controller.learning_rate for job in jobs]
+            self.trainer.run_step(adapters, states, batch, learning_rates, jobs[0].has_preconditioner)
 
     def _finish_step(self, job: TrainingJob, weights: FlatWeights, step_count: int) -> None:
         job.controller.sizes = job.sizes

@@ -74,13 +74,22 @@ class BatchedTrainer:
         return read_tensor(path, torch.empty(self.layout.parameter_count)).to(self.device)
 
     def run_step(
-        self, adapters: torch.Tensor, states: list[OptimizerState], batch: Batch, learning_rates: list[float]
+        self,
+        adapters: torch.Tensor,
+        states: list[OptimizerState],
+        batch: Batch,
+        learning_rates: list[float],
+        has_preconditioner: bool = True,
     ) -> None:
         """Applies one AdamW step in place to each row of `adapters`.
 
         More than one row requires a model whose trainable layers accept a leading member dimension.
         """
-        self.apply_gradients(adapters, states, self.compute_gradients(adapters, batch), learning_rates)
+        gradients = self.compute_gradients(adapters, batch)
+        if has_preconditioner:
+            parts = (part for _, part in self.layout.split_values(gradients))
+            self.coordinate_map.precondition_gradients(dict(zip(self.layout.names, parts, strict=True)))
+        self.apply_gradients(adapters, states, gradients, learning_rates)
 
     def compute_gradients(self, adapters: torch.Tensor, batch: Batch) -> torch.Tensor:
         """Returns the gradient of each member's mean loss with respect to its row of `adapters`."""

@@ -14,7 +14,7 @@ from peft.tuners.lora import LoraLayer
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.coordinate_map import CoordinateMap, TensorMap
 from sparsemerge.training.layout import AdapterLayout
-from sparsemerge.training.map_factors import compress_levels
+from sparsemerge.training.map_factors import COORDINATE_FACTOR_COUNT, compress_levels, expand_levels
 from sparsemerge.training.predictions import compute_predictions, disable_dropout
 from sparsemerge.training.progress_log import ProgressLog
 from sparsemerge.training.second_moments import SecondMoment, Whitening
@@ -85,10 +85,14 @@ def calibrate_coordinates(model: PeftModel, layout: AdapterLayout, tokens: torch
     plain_values = layout.get_values()
     plain_tensors = dict(layout.split_values(plain_values))
     maps: dict[torch.Tensor, TensorMap] = {}
+    preconditioner_factors: dict[str, torch.Tensor] = {}
 
     def add_map(tensor: torch.Tensor, whitening: Whitening, scale: float) -> None:
-        diagonal, factors = (whitening.diagonal * scale).bfloat16().cpu(), compress_levels(whitening.levels.cpu())
-        maps[tensor] = TensorMap.from_entries(names[tensor], tensor.shape, {"diagonal": diagonal, "factors": factors})
+        diagonal, levels = (whitening.diagonal * scale * whitening.step_ratio).bfloat16().cpu(), whitening.levels.cpu()
+        entries = {"diagonal": diagonal, "factors": compress_levels(levels[:COORDINATE_FACTOR_COUNT])}
+        maps[tensor] = TensorMap.from_entries(names[tensor], tensor.shape, entries)
+        if levels[COORDINATE_FACTOR_COUNT:].any():
+            preconditioner_factors[names[tensor]] = compress_levels(levels[COORDINATE_FACTOR_COUNT:])
 
     shares = {layer: _compute_share(layer) for layer in layers}
     total_share = sum(shares.values())
@@ -109,7 +113,7 @@ def calibrate_coordinates(model: PeftModel, layout: AdapterLayout, tokens: torch
         add_map(first, inputs, 1)
         balance = 1.0
         if layer.is_untrained_lora:
-            projection = _create_projection(inputs.whiten_rows(layer.inputs.combinations))
+            projection = _create_projection(inputs, layer.inputs.combinations)
             plain_tensors[first].copy_(maps[first](projection.cpu().double()))
         else:
             size = maps[first].invert_values(plain_tensors[first]).square().mean().sqrt().item()
@@ -121,7 +125,8 @@ def calibrate_coordinates(model: PeftModel, layout: AdapterLayout, tokens: torch
         if tensor not in maps:
             scale = _compute_scale(tensor, sensitivity * len(sensitivities) / TOTAL_SENSITIVITY)
             maps[tensor] = TensorMap.from_scale(names[tensor], tensor.shape, scale)
-    return Calibration(CoordinateMap({names[tensor]: item for tensor, item in maps.items()}), plain_values)
+    tensor_maps = {names[tensor]: item for tensor, item in maps.items()}
+    return Calibration(CoordinateMap(tensor_maps, preconditioner_factors), plain_values)
 
 
 def _list_layers(model: PeftModel, layout: AdapterLayout) -> list[_Layer]:
@@ -174,12 +179,14 @@ def _compute_share(layer: _Layer) -> float:
     return max(input_width, len(layer.factors[1])) if len(layer.factors) == 2 else input_width
 
 
-def _create_projection(rows: torch.Tensor) -> torch.Tensor:
-    """Returns a new A that spans `rows`. Its few distinct values, exact in bfloat16, let version 0 compress."""
-    left, _, right = torch.linalg.svd(rows, full_matrices=False)
-    orthogonal = left @ right
+def _create_projection(whitening: Whitening, rows: torch.Tensor) -> torch.Tensor:
+    """Returns a new A that spans the whitened `rows`. Its few distinct values, exact in bfloat16, let it compress."""
+    left, _, right = torch.linalg.svd(whitening.whiten_rows(rows), full_matrices=False)
+    vectors, coefficients = expand_levels(whitening.levels[COORDINATE_FACTOR_COUNT:])
+    rows = left @ right  # They are orthogonal after the whole whitening, of which the coordinates have only a part.
+    rows = rows + (rows @ vectors * coefficients) @ vectors.T
     mantissa, exponent = math.frexp(PROJECTION_SIZE)
-    levels = (orthogonal / orthogonal.square().mean().sqrt()).floor().clamp(-4, 3) + 0.5
+    levels = (rows / rows.square().mean().sqrt()).floor().clamp(-4, 3) + 0.5
     return levels * math.ldexp(round(32 * mantissa) / 32, exponent)
 
 

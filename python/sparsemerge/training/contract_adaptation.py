@@ -63,6 +63,7 @@ class CorpusLearner:
                 if tensor.grad is not None:
                     self.coordinate_map.map_tensor(name, offset).backward(tensor.grad.float())
                     tensor.grad = None
+            self.coordinate_map.precondition_gradients({name: offset.grad for name, *_, offset in entries})
             optimizer.param_groups[0]["lr"] = learning_rate
             optimizer.step()
             optimizer.zero_grad()

@@ -3,36 +3,29 @@
 import contextlib
 import functools
 import math
-from collections.abc import Iterator
+import weakref
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
 import torch
 from safetensors.torch import load_file, save_file
 from torch.nn.utils import parametrize
+from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.map_factors import decompress_levels, expand_levels
-from sparsemerge.training.products import compute_product
+from sparsemerge.training.preconditioner import Preconditioner
 
 FILE_NAME = "coordinate_map.safetensors"
 PART_NAMES = ("diagonal", "vectors", "coefficients")
+# safetensors sorts these entries to the end of the file, which an agent downloads last.
+PRECONDITIONER_PREFIX = "preconditioner."
 
 
 def is_output_factor(name: str) -> bool:
     """Returns whether the adapter tensor `name` is a LoRA B factor, whose map acts on its columns."""
     return "lora_B" in name or "lora_embedding_B" in name
-
-
-def multiply_rows(rows: torch.Tensor, vectors: torch.Tensor, coefficients: torch.Tensor) -> torch.Tensor:
-    """Returns x + (x @ vectors * coefficients) @ vectors.T for each row x, without gradients.
-
-    The first dimension of each argument indexes the maps. Each map is symmetric, so it also maps gradients.
-    """
-    if len(rows) == 1:
-        components = compute_product(rows[0], vectors[0].T).mul_(coefficients)
-        return compute_product(components, vectors[0]).add_(rows[0])[None]
-    return torch.baddbmm(rows, rows.bmm(vectors).mul_(coefficients[:, None]), vectors.mT)
 
 
 class TensorMap(torch.nn.Module):
@@ -84,25 +77,34 @@ class TensorMap(torch.nn.Module):
 
 
 class CoordinateMap:
-    """The maps of an adapter's tensors, by saved name. A tensor without one is the same in both coordinates."""
+    """The maps of an adapter's tensors, by saved name. A tensor without one is the same in both coordinates.
 
-    def __init__(self, tensor_maps: dict[str, TensorMap]) -> None:
+    `preconditioner_factors` are compressed levels, by the same names.
+    """
+
+    def __init__(
+        self, tensor_maps: dict[str, TensorMap], preconditioner_factors: dict[str, torch.Tensor] | None = None
+    ) -> None:
         self.tensor_maps = tensor_maps
+        self.preconditioner_factors = preconditioner_factors or {}
+        self._preconditioner: Preconditioner | None = None
+        self._preconditioned_gradient: tuple[weakref.ref[torch.Tensor], int] | None = None
 
     @classmethod
     def read_file(cls, path: str | Path, layout: AdapterLayout) -> "CoordinateMap":
         """Reads the map of an adapter with the given layout."""
-        entries: dict[str, dict[str, torch.Tensor]] = {}
-        for key, part in load_file(path).items():
-            name, _, part_name = key.rpartition(".")
-            entries.setdefault(name, {})[part_name] = part
-        return cls(
-            {
-                name: TensorMap.from_entries(name, tensor.shape, entries[name])
-                for name, tensor in zip(layout.names, layout.tensors, strict=True)
-                if name in entries
-            }
-        )
+        entries, shapes = _read_entries(path), (tensor.shape for tensor in layout.tensors)
+        pairs = [(name, shape) for name, shape in zip(layout.names, shapes, strict=True) if name in entries]
+        coordinate_map = cls({name: TensorMap.from_entries(name, shape, entries[name]) for name, shape in pairs})
+        coordinate_map.read_preconditioner(path)
+        return coordinate_map
+
+    def read_preconditioner(self, path: str | Path) -> None:
+        """Replaces the preconditioner by that of a file of this map. Until the agent has it, it consists of zeros."""
+        entries = _read_entries(path)
+        factors = {name: entries.get(PRECONDITIONER_PREFIX + name, {}).get("factors") for name in self.tensor_maps}
+        self.preconditioner_factors = {name: item for name, item in factors.items() if item is not None and item[0]}
+        self._preconditioner = None
 
     def write_file(self, path: Path) -> None:
         """Writes the map."""
@@ -111,7 +113,24 @@ class CoordinateMap:
             for name, tensor_map in self.tensor_maps.items()
             for part_name, part in tensor_map.file_entries.items()
         }
-        save_file(tensors, path)
+        factors = self.preconditioner_factors
+        save_file(tensors | {f"{PRECONDITIONER_PREFIX}{name}.factors": factors[name] for name in factors}, path)
+
+    def precondition_gradients(self, gradients: Mapping[str, torch.Tensor | None]) -> None:
+        """Whitens gradients in the run's coordinates in place, before an optimizer's step. Keys are saved names."""
+        matrices = {}
+        for name in self.preconditioner_factors:
+            tensor_map, gradient = self.tensor_maps[name], gradients.get(name)
+            if gradient is None:  # Such as an expert that got no token.
+                gradient = tensor_map.parts[0].new_zeros(tensor_map.shape)
+            matrices[name] = gradient.mT if tensor_map.maps_columns else gradient
+        if not self._preconditioner:
+            inverses = {
+                name: expand_levels(decompress_levels(factors, matrices[name].shape[-1]), is_root=False)
+                for name, factors in self.preconditioner_factors.items()
+            }
+            self._preconditioner = Preconditioner(inverses, matrices)
+        self._preconditioner.multiply_matrices(matrices)
 
     def map_tensor(self, name: str, values: torch.Tensor) -> torch.Tensor:
         """Returns the plain form of the tensor `name`. It is differentiable and preserves leading dimensions."""
@@ -130,9 +149,11 @@ class CoordinateMap:
         """Makes `layout.tensors` hold the run's coordinates, and converts them to plain weights on exit.
 
         The Parameter objects stay the same, so any optimizer steps in the run's coordinates. State dicts, whether
-        saved or loaded, still have the plain weights under their usual names.
+        saved or loaded, still have the plain weights under their usual names. The step of an optimizer that holds
+        those tensors begins with precondition_gradients.
         """
         with contextlib.ExitStack() as stack:
+            stack.enter_context(register_optimizer_step_pre_hook(functools.partial(self._prepare_step, layout)))
             for name, model_name in zip(layout.names, layout.model_names, strict=True):
                 if name not in self.tensor_maps:
                     continue
@@ -145,6 +166,31 @@ class CoordinateMap:
                 load_tensor = functools.partial(_load_plain_tensor, self.tensor_maps[name], attribute)
                 stack.enter_context(module.register_load_state_dict_pre_hook(load_tensor))
             yield
+
+    def _prepare_step(self, layout: AdapterLayout, optimizer: torch.optim.Optimizer, *_: object) -> None:
+        held = {id(parameter) for group in optimizer.param_groups for parameter in group["params"]}
+        pairs = zip(layout.names, layout.tensors, strict=True)
+        gradients = {name: tensor.grad for name, tensor in pairs if id(tensor) in held and tensor.grad is not None}
+        first = next((gradients[name] for name in self.preconditioner_factors if name in gradients), None)
+        if first is None:
+            return
+        # An optimizer that wraps or extends another one calls the hook twice.
+        if not (last := self._preconditioned_gradient) or last[0]() is not first or last[1] != first._version:
+            self.precondition_gradients(gradients)
+            self._preconditioned_gradient = weakref.ref(first), first._version
+
+
+def count_preconditioner_bytes(path: Path) -> int:
+    """Returns the size of the part of a map's file that a member can download while it trains."""
+    return sum(part.nbytes for key, part in load_file(path).items() if key.startswith(PRECONDITIONER_PREFIX))
+
+
+def _read_entries(path: str | Path) -> dict[str, dict[str, torch.Tensor]]:
+    entries: dict[str, dict[str, torch.Tensor]] = {}
+    for key, part in load_file(path).items():
+        name, _, part_name = key.rpartition(".")
+        entries.setdefault(name, {})[part_name] = part
+    return entries
 
 
 def _store_plain_tensor(attribute: str, module: torch.nn.Module, state: dict[str, Any], prefix: str, _: Any) -> None:

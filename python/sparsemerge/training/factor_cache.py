@@ -7,10 +7,8 @@ from typing import Any
 
 import torch
 
-from sparsemerge.training.coordinate_map import TensorMap, multiply_rows
-
-# The values in one batch. On a CPU, only very small tensors gain more from a batch than from oneDNN's products.
-GPU_BATCH_SIZE, CPU_BATCH_SIZE = 2**24, 2**13
+from sparsemerge.training.coordinate_map import TensorMap
+from sparsemerge.training.preconditioner import multiply_rows, split_batches
 
 
 def get_factor(module: Any) -> torch.Tensor:
@@ -85,7 +83,7 @@ class _Batch:
 
 def _create_batches(modules: list[Any]) -> Iterator[_Batch]:
     """Omits a module with any other parametrization than a map, so that get_factor computes its weight."""
-    groups = collections.defaultdict(list)
+    groups: dict[object, list[Any]] = collections.defaultdict(list)
     for module in modules:
         if "parametrizations" not in module._modules:
             groups[module.weight.shape, None, False].append((module, module.weight, None))
@@ -93,6 +91,5 @@ def _create_batches(modules: list[Any]) -> Iterator[_Batch]:
             weight, tensor_map = module.parametrizations.weight.original, module.parametrizations.weight[0]
             key = weight.shape, len(tensor_map.parts[-1]), tensor_map.maps_columns
             groups[key].append((module, weight, tensor_map))
-    for (shape, *_), group in groups.items():
-        count = max(1, (CPU_BATCH_SIZE if group[0][1].is_cpu else GPU_BATCH_SIZE) // shape.numel())
-        yield from (_Batch(group[start : start + count]) for start in range(0, len(group), count))
+    for group in groups.values():
+        yield from map(_Batch, split_batches(group, group[0][1]))

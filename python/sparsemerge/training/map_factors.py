@@ -10,6 +10,8 @@ import torch
 FACTOR_STEP = 2
 # zlib then starts a new Huffman table every 4,096 levels, which follows the falling size of the factors.
 MEMORY_LEVEL = 6
+# This many factors of a tensor define the run's coordinates. The others only precondition its gradient.
+COORDINATE_FACTOR_COUNT = 16
 
 
 def quantize_factors(factors: torch.Tensor) -> torch.Tensor:
@@ -22,12 +24,12 @@ def restore_factors(levels: torch.Tensor) -> torch.Tensor:
     return levels.double() * (FACTOR_STEP / math.sqrt(levels.shape[1]))
 
 
-def expand_levels(levels: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
-    """Returns V and c, such that I + V diag(c) V.T is the inverse square root of the second moment."""
+def expand_levels(levels: torch.Tensor, is_root: bool = True) -> tuple[torch.Tensor, torch.Tensor]:
+    """Returns V and c, such that I + V diag(c) V.T is the inverse of the second moment, or of its square root."""
     factors = restore_factors(levels)
     eigenvalues, rotation = torch.linalg.eigh(factors @ factors.T)
     roots = (1 + eigenvalues).sqrt()
-    return (factors.T @ rotation).float(), (-1 / (roots * (1 + roots))).float()
+    return (factors.T @ rotation).float(), (-1 / (roots * (roots + is_root))).float()
 
 
 def compress_levels(levels: torch.Tensor) -> torch.Tensor:

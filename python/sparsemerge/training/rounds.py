@@ -20,6 +20,7 @@ from sparsemerge.agent.prefetch import PREVIEW, START, VERSION
 from sparsemerge.agent.tensor_files import write_tensors
 from sparsemerge.errors import RunReplacedError, SparsemergeError
 from sparsemerge.training.candidates import CandidateFetcher
+from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.hardware import release_memory
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.pipeline import Pipeline
@@ -96,6 +97,9 @@ class RoundLoop:
         self._layout = layout
         self._rehearsal = rehearsal
         self._privacy = privacy
+        # It receives the preconditioner, whose arrival changes the path in the tasks.
+        self.coordinate_map: CoordinateMap | None = None
+        self._map_path = task.coordinate_map_path
         self._has_probes = bool(probe_tokens)
         self._versions: dict[str, tuple[int, torch.Tensor]] = {}
         self._change = ModelChange(model, layout, torch.tensor(probe_tokens))
@@ -241,6 +245,9 @@ class RoundLoop:
         return self._newest_version < self.task.round and seconds <= self._pipeline.get_remaining_seconds()
 
     def _start_step_control(self) -> None:
+        if self.coordinate_map and self.task.coordinate_map_path not in ("", self._map_path):
+            self._map_path = self.task.coordinate_map_path
+            self.coordinate_map.read_preconditioner(self._map_path)
         private_rate = self._privacy.get_learning_rate(self.task) if self._privacy else None
         self._controller.sizes = StepSizes.from_task(self.task, private_rate)
 

@@ -4,7 +4,7 @@ import dataclasses
 
 import torch
 
-from sparsemerge.training.map_factors import expand_levels, quantize_factors, restore_factors
+from sparsemerge.training.map_factors import COORDINATE_FACTOR_COUNT, expand_levels, quantize_factors, restore_factors
 from sparsemerge.training.products import compute_product
 
 OVERSAMPLING = 8
@@ -19,10 +19,14 @@ MINIMUM_RELATIVE_VARIANCE = 0.1
 
 @dataclasses.dataclass(frozen=True)
 class Whitening:
-    """W = (I + F.T @ F)^(-1/2) diag(diagonal), for the factors F of `levels`. W x has a mean square of about 1."""
+    """W = (I + F.T @ F)^(-1/2) diag(diagonal), for the factors F of `levels`. W x has a mean square of about 1.
+
+    `step_ratio` is the size of a preconditioned step, in coordinates of only the leading factors, over its size in W's.
+    """
 
     diagonal: torch.Tensor
     levels: torch.Tensor
+    step_ratio: float
 
     def whiten_rows(self, rows: torch.Tensor) -> torch.Tensor:
         """Returns W x for each row x."""
@@ -88,7 +92,9 @@ class SecondMoment:
         factors = (vectors * (eigenvalues / threshold - 1).clamp(min=0).sqrt()).T
         levels = quantize_factors(factors)
         remaining += threshold * (factors - restore_factors(levels)).square().sum()
-        return Whitening(diagonal * (remaining / (self._sample_count * len(diagonal))).rsqrt(), levels)
+        removed = threshold * (1 - threshold / eigenvalues[COORDINATE_FACTOR_COUNT:].clamp(min=threshold)).sum()
+        step_ratio = (1 - removed / remaining).sqrt().item()
+        return Whitening(diagonal * (remaining / (self._sample_count * len(diagonal))).rsqrt(), levels, step_ratio)
 
     def _compute_diagonal(self) -> torch.Tensor:
         typical = self._squares[self._squares != 0].median()
