@@ -6,11 +6,10 @@ import time
 
 import torch
 from peft import get_peft_model
+from throughput import create_coordinate_map
 from transformers import AutoModelForCausalLM, LlamaConfig, PreTrainedModel
 
 from sparsemerge.training.attention import replace_attention
-from sparsemerge.training.calibration import FACTORS_PER_RANK
-from sparsemerge.training.coordinate_map import CoordinateMap, TensorMap
 from sparsemerge.training.examples import Example
 from sparsemerge.training.hardware import configure_allocator
 from sparsemerge.training.language_model import LanguageModelTrainer, prepare_model
@@ -39,16 +38,6 @@ def create_base_model() -> PreTrainedModel:
     return model
 
 
-def create_random_map(layout: AdapterLayout) -> CoordinateMap:
-    """Returns a map with the largest factor count for RANK."""
-    factor_count, tensor_maps = FACTORS_PER_RANK * RANK, {}
-    for name, tensor in zip(layout.names, layout.tensors, strict=True):
-        width = max(tensor.shape)
-        vectors = torch.randn(width, factor_count) / width**0.5
-        tensor_maps[name] = TensorMap(name, tensor.shape, torch.ones(width), vectors, torch.full((factor_count,), -0.5))
-    return CoordinateMap(tensor_maps)
-
-
 def main() -> None:
     """Prints the activations of one sequence, and the time and the peak memory of each step."""
     parser = argparse.ArgumentParser(description=__doc__)
@@ -63,7 +52,7 @@ def main() -> None:
     trainer, layout = LanguageModelTrainer(model, arguments.batch_size), AdapterLayout(model)
     tokens = torch.randint(model.config.vocab_size, (arguments.batch_size, SEQUENCE_LENGTH + 1))
     print(f"activations of one sequence: {measure_activations(model, tokens[:1, 1:]) / 1e9:.2f} GB")
-    with create_random_map(layout).attach_to_model(model, layout):
+    with create_coordinate_map(layout).attach_to_model(model, layout):
         for _ in range(STEP_COUNT):
             start_time = time.monotonic()
             trainer.run_step([Example(row, row) for row in tokens.tolist()], 1e-3)

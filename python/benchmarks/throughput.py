@@ -24,6 +24,7 @@ from sparsemerge.training.hardware import choose_device
 from sparsemerge.training.kernels import fuse_linear_layers
 from sparsemerge.training.language_model import ModelOptions, load_trainer
 from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.map_factors import COORDINATE_FACTOR_COUNT, compress_levels
 from sparsemerge.training.models import create_lora_config, load_model, load_tokenizer
 from sparsemerge.training.settings import TrainerSettings
 
@@ -84,18 +85,20 @@ def measure_step_seconds(name: str, arguments: argparse.Namespace) -> float:
 
 
 def create_coordinate_map(layout: AdapterLayout) -> CoordinateMap:
-    """Returns an identity map that has as many factors as a calibrated one can have."""
+    """Returns a random map that has as many factors as a calibrated one can have."""
     shapes = {name: tensor.shape for name, tensor in zip(layout.names, layout.tensors, strict=True)}
-    tensor_maps = {}
+    tensor_maps, preconditioner_factors = {}, {}
     for output_name in filter(is_output_factor, shapes):
         input_name = output_name.replace("lora_B", "lora_A")
         rank, input_width = shapes[input_name]
         widths = {input_name: input_width, output_name: shapes[output_name][0]}
         factor_count = min(FACTORS_PER_RANK * rank, MAXIMUM_FACTOR_COUNT, max(widths.values()) // 2)
         for name, width in widths.items():
-            parts = torch.ones(width), torch.randn(width, factor_count), torch.zeros(factor_count)
-            tensor_maps[name] = TensorMap(name, shapes[name], *parts)
-    return CoordinateMap(tensor_maps)
+            levels = torch.randint(-1, 2, (factor_count, width), dtype=torch.int8)
+            entries = {"diagonal": torch.ones(width), "factors": compress_levels(levels[:COORDINATE_FACTOR_COUNT])}
+            tensor_maps[name] = TensorMap.from_entries(name, shapes[name], entries)
+            preconditioner_factors[name] = compress_levels(levels[COORDINATE_FACTOR_COUNT:])
+    return CoordinateMap(tensor_maps, preconditioner_factors)
 
 
 def count_token_operations(model: torch.nn.Module, sequence_length: int) -> int:

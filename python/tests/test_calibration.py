@@ -65,7 +65,8 @@ def test_calibration_keeps_the_model_and_normalizes_its_sensitivity(base_directo
     coordinate_map = CoordinateMap.read_file(tmp_path / "map", layout)
     vector = coordinate_map.invert_values(layout, calibration.plain_values)
     with coordinate_map.attach_to_model(model, layout):
-        parts = (part for _, part in layout.split_values(step := torch.randn_like(vector)))
+        step = torch.randn_like(vector)
+        parts = (part for _, part in layout.split_values(step))
         coordinate_map.precondition_gradients(dict(zip(layout.names, parts, strict=True)))
         layout.load_values(vector + 0.003 * step / step.std())
         # Half of the curvature's trace, 333, times the variance of the step.

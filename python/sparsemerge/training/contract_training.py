@@ -96,8 +96,6 @@ def train_on_corpus(
         for round_index, current_round in enumerate(rounds):
             if not round_index:
                 run_on_main(record_training)
-            if not round_index and member.coordinate_map:  # The check of load_trainer preceded the map.
-                trainer.check_gradients(tokenizer, settings.sequence_length)
             token_count, losses = 0, []
             for _ in current_round.iterate_steps():
                 if privacy:

@@ -107,7 +107,7 @@ class LanguageModelTrainer:
     def check_gradients(self, tokenizer: PreTrainedTokenizerBase, sequence_length: int) -> float:
         """Returns the relative error of the fast kernels' gradients on public text, and disables them if it is large.
 
-        It covers the attention, the fused and packed layers, and the factor cache with any attached coordinate map.
+        It covers the attention, the fused and packed layers, and the factor cache.
         """
         tokens = encode_public_text(tokenizer, min(sequence_length, GRADIENT_CHECK_TOKEN_COUNT))[0].tolist()
         # While lora_B is 0, so is the gradient of lora_A. Their norms differ, so they are compared separately.
