@@ -92,10 +92,9 @@ type agent struct {
 	recordedMark atomic.Pointer[protocol.StateMark]
 	// verifiedVersion is the held version once this process has verified its file.
 	verifiedVersion atomic.Pointer[heldVersion]
-	// verifiedMapRun is the run whose coordinate map this process has verified.
-	verifiedMapRun atomic.Pointer[protocol.RunID]
-	download       atomic.Pointer[DownloadProgress]
-	changes        wait.Broadcaster
+	coordinateMaps  coordinateMapStore
+	download        atomic.Pointer[DownloadProgress]
+	changes         wait.Broadcaster
 	// readinessChanges wakes only pollView and waitForEvaluations, so a failing catch-up does not cut its own retry interval short.
 	readinessChanges wait.Broadcaster
 
@@ -150,6 +149,7 @@ func RunAgent(ctx context.Context, options AgentOptions) error {
 	group.Go(func() { a.watchView(agentContext) })
 	group.Go(func() { a.followCluster(agentContext, a.applyView) })
 	group.Go(func() { a.followCluster(agentContext, a.downloadView) })
+	group.Go(func() { a.followCluster(agentContext, a.completeCoordinateMap) })
 	group.Go(func() { a.recordMarks(agentContext) })
 	group.Go(func() { a.watchRestrictions(agentContext) })
 	group.Go(func() { a.watchPolicy(agentContext) })

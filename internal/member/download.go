@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"path/filepath"
 	"sync/atomic"
 
 	"sparsemerge/internal/client"
@@ -54,36 +53,4 @@ func (s versionSource) reportProgress(reader io.ReadCloser, name string, blob pr
 		receivedBytes += int64(count)
 		s.progress.Store(&DownloadProgress{Name: name, ReceivedBytes: receivedBytes, TotalBytes: blob.Size})
 	})), reader}
-}
-
-// getCoordinateMapPath returns "" for a run without a map.
-func (a *agent) getCoordinateMapPath(run *runState) string {
-	if run.CoordinateMap.Digest.IsZero() {
-		return ""
-	}
-	return filepath.Join(a.tensorDirectory, run.getCoordinateMapName())
-}
-
-// hasCoordinateMap reports whether this process has verified the run's map and its file remains, or the run has none.
-func (a *agent) hasCoordinateMap(run *runState) bool {
-	verified := a.verifiedMapRun.Load()
-	return run.CoordinateMap.Digest.IsZero() || (verified != nil && *verified == run.ID && isFilePresent(a.getCoordinateMapPath(run)))
-}
-
-// synchronizeCoordinateMap completes and verifies the file of the run's map.
-func (a *agent) synchronizeCoordinateMap(ctx context.Context) error {
-	run := &a.state.Load().Run
-	if a.hasCoordinateMap(run) {
-		return nil
-	}
-	a.verifiedMapRun.Store(nil)
-	defer a.download.Store(nil)
-	if err := a.cluster.DownloadCoordinateMap(ctx, run.ID, run.CoordinateMap, a.getCoordinateMapPath(run), func(size int64) {
-		a.download.Store(&DownloadProgress{Name: "coordinate map", ReceivedBytes: size, TotalBytes: run.CoordinateMap.Size})
-	}); err != nil {
-		return fmt.Errorf("download the coordinate map: %w", err)
-	}
-	a.verifiedMapRun.Store(new(run.ID))
-	a.changes.NotifySubscribers()
-	return nil
 }

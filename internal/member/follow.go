@@ -152,6 +152,16 @@ func checkRollback(current *state, view *timedView) error {
 		"tell the operator that the cluster was rolled back", view.Version, view.Manifest, held.Number, held.Manifest)
 }
 
+// createDownloadContext returns a context that ends with run, or with the member's training window.
+func (a *agent) createDownloadContext(ctx context.Context, run protocol.RunID) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		a.waitUntil(ctx, func() bool { return a.view.Load().Run != run || a.isOutsideWindow() })
+	}()
+	return ctx, cancel
+}
+
 // downloadView downloads the map and the version of view, once applyView has entered its run.
 func (a *agent) downloadView(ctx context.Context, view *timedView) error {
 	a.runMutex.Lock()
@@ -159,12 +169,8 @@ func (a *agent) downloadView(ctx context.Context, view *timedView) error {
 	if current := a.state.Load(); view.Run.IsZero() || current.Run.ID != view.Run || checkRollback(current, view) != nil || a.isOutsideWindow() {
 		return nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := a.createDownloadContext(ctx, view.Run) // enterRun needs runMutex.
 	defer cancel()
-	go func() { // enterRun needs runMutex.
-		defer cancel()
-		a.waitUntil(ctx, func() bool { return a.view.Load().Run != view.Run || a.isOutsideWindow() })
-	}()
 	err := errors.Join(a.synchronizeCoordinateMap(ctx), a.synchronizeVersion(ctx, a.getVersionSource(), view))
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // The run has been replaced, the window has ended, or the agent stops.

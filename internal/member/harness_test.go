@@ -76,6 +76,8 @@ type testCluster struct {
 	parameterCount int
 	// coordinateMap is opaque to coordinators and agents.
 	coordinateMap []byte
+	// coordinateMapHead is the part of it that training needs.
+	coordinateMapHead protocol.BlobReference
 	// baseModel is that of the next run.
 	baseModel string
 }
@@ -104,6 +106,7 @@ func (c *testCluster) createRun(adjust func(*protocol.RunSettings)) {
 	if c.coordinateMap != nil {
 		specification.FormatVersion, attachments = 2, [][]byte{c.coordinateMap}
 		specification.CoordinateMap = protocol.BlobReference{Digest: digest.ComputeSHA256(c.coordinateMap), Size: int64(len(c.coordinateMap))}
+		specification.CoordinateMapHead = c.coordinateMapHead
 	}
 	var err error
 	c.run, err = c.Operator.CreateRun(c.t.Context(), "test", settings, specification, generateValues(c.parameterCount, 0), attachments...)

@@ -190,7 +190,7 @@ func (a *agent) getReadiness() protocol.Readiness {
 		return protocol.ReadinessIdle
 	}
 	readiness := a.trainer.getReadiness()
-	canTrain := view != nil && view.Run == run.ID && view.RunState != protocol.RunFinished && a.hasCoordinateMap(run) && a.hasCaughtUp(run, view)
+	canTrain := view != nil && view.Run == run.ID && view.RunState != protocol.RunFinished && a.coordinateMaps.isUsable(run) && a.hasCaughtUp(run, view)
 	if readiness == protocol.ReadinessReady && !canTrain {
 		return protocol.ReadinessPreparing
 	}

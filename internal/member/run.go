@@ -88,6 +88,7 @@ func (a *agent) enterRun(ctx context.Context, view *timedView) error {
 		return err
 	}
 	run.ParameterCount, run.CoordinateMap = specification.ParameterCount, specification.CoordinateMap
+	run.CoordinateMapHead = specification.CoordinateMapHead
 	a.runMutex.Lock()
 	defer a.runMutex.Unlock()
 	a.cluster.SetRequiredLink(0)

@@ -38,10 +38,11 @@ type state struct {
 
 // runState is the state of the current run. ID is zero before the first run.
 type runState struct {
-	ID             protocol.RunID         `json:"id"`
-	Member         uint32                 `json:"member"`
-	ParameterCount int                    `json:"parameter_count"`
-	CoordinateMap  protocol.BlobReference `json:"coordinate_map,omitzero"`
+	ID                protocol.RunID         `json:"id"`
+	Member            uint32                 `json:"member"`
+	ParameterCount    int                    `json:"parameter_count"`
+	CoordinateMap     protocol.BlobReference `json:"coordinate_map,omitzero"`
+	CoordinateMapHead protocol.BlobReference `json:"coordinate_map_head,omitzero"`
 
 	// Version is the high-water mark: no older version is accepted.
 	Version       *heldVersion   `json:"version,omitempty"`
@@ -119,6 +120,10 @@ func (r *runState) getSpecificationName() string {
 	return r.ID.String() + "-specification.json"
 }
 
+func (r *runState) getCoordinateMapHeadName() string {
+	return r.ID.String() + "-coordinate_map_head.safetensors"
+}
+
 func (r *runState) getCoordinateMapName() string {
 	return r.ID.String() + "-coordinate_map.safetensors"
 }
@@ -128,7 +133,7 @@ func (r *runState) listFiles() []string {
 	if r.ID.IsZero() {
 		return nil
 	}
-	names := []string{r.getSpecificationName(), r.getCoordinateMapName(), resultFileName}
+	names := []string{r.getSpecificationName(), r.getCoordinateMapName(), r.getCoordinateMapHeadName(), resultFileName}
 	addFiles := func(checkpointKind, logKind fileKind, number uint64, logLength int) {
 		names = append(names, r.getFileName(checkpointKind, number))
 		for index := range uint64(logLength) {

@@ -51,7 +51,7 @@ type Task struct {
 	Weight      uint32 `json:"weight"`
 	RosterCount int    `json:"roster_count"`
 
-	// CoordinateMapPath is empty for a run without a coordinate map.
+	// CoordinateMapPath is empty for a run without a coordinate map. It changes when the preconditioner arrives.
 	CoordinateMapPath string `json:"coordinate_map_path"`
 	// PreviewPath replaces VersionPath in a task with IsPreview.
 	VersionPath string `json:"version_path"`
@@ -98,7 +98,7 @@ func (a *agent) waitForTask(ctx context.Context, previousID string, mode Trainer
 // isCurrent reports whether the state is the member's newest, with the map and a verified version at most lag behind view.
 func (a *agent) isCurrent(run *runState, view *timedView, lag uint32) bool {
 	held := a.verifiedVersion.Load()
-	return view.Run == run.ID && view.Member.ID == run.Member && held != nil && held == run.Version && a.hasCoordinateMap(run) && a.describeLoss(view) == "" &&
+	return view.Run == run.ID && view.Member.ID == run.Member && held != nil && held == run.Version && a.coordinateMaps.isUsable(run) && a.describeLoss(view) == "" &&
 		(held.Manifest == view.Manifest || (held.Number < view.Version && held.Number+lag >= view.Version))
 }
 
@@ -113,7 +113,7 @@ func (a *agent) describeTask(view *timedView, current *state, mode TrainerMode) 
 	}
 	task := &Task{
 		ID: fmt.Sprintf("%s-%d-finished", run.ID, view.Version), State: TaskFinished, Run: run.ID, Round: view.Version, Version: view.Version, Sequence: run.AcceptedSequence + 1,
-		RunTerms: a.getRunTerms(run, view), Weight: view.Member.Weight, CoordinateMapPath: a.getCoordinateMapPath(run), IsPreview: run.Version.IsPreview,
+		RunTerms: a.getRunTerms(run, view), Weight: view.Member.Weight, CoordinateMapPath: a.coordinateMaps.getFile(run).path, IsPreview: run.Version.IsPreview,
 	}
 	if run.Version.IsPreview && a.needsExactVersion(view) {
 		return nil

@@ -1,5 +1,7 @@
 """Pipelined rounds of the plain loop, against a real agent and a real cluster."""
 
+import collections
+import dataclasses
 import itertools
 import signal
 import time
@@ -146,6 +148,36 @@ def test_discarded_delta_also_drops_the_training_after_it(consortium, base_direc
 
     assert len(deltas) == 2
     assert min(delta.min() for _, delta in deltas) > -0.1
+
+
+@pytest.mark.parametrize("is_discarded", [False, True])
+def test_next_delta_includes_a_standby_round_unless_that_was_discarded(
+    consortium, base_directory, deltas, monkeypatch, is_discarded
+):
+    def get_standby_task(client, previous, *modes):
+        if not previous or previous.round != 2:
+            task = get_task(client, previous, *modes)
+            return task and dataclasses.replace(task, standby=task.round == 2 and not standby_tasks)
+        if standby_tasks:
+            return get_task(client, previous, *modes)
+        standby_tasks.append(previous)
+        if is_discarded:
+            (client.member_directory / "discard-residual").touch()
+            return get_task(client, previous, *modes)
+        return dataclasses.replace(previous, standby=False)  # A cluster would not close a round without this member.
+
+    get_task, standby_tasks, step_counts = AgentClient.get_task, [], collections.Counter()
+    monkeypatch.setattr(AgentClient, "get_task", get_standby_task)
+    model = create_model(base_directory)
+    with sparsemerge.Member(start_run(consortium, model, base_directory, rounds=2, **SETTINGS)) as member:
+        for current_round, parameter in iterate_steps(member, model):
+            step_counts[current_round] += 1
+            if len(step_counts) == 2 and step_counts[current_round] == 1:
+                parameter.data -= 1
+
+    _, standby_count, next_count, *_ = step_counts.values()
+    assert (len(deltas), deltas[1][0]) == (2, next_count + (0 if is_discarded else standby_count))
+    assert (deltas[1][1].min() < -0.9) != is_discarded
 
 
 def test_training_continues_during_the_check_of_the_contracts_and_a_change_withholds_the_delta(

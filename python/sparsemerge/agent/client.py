@@ -74,6 +74,7 @@ class Task:
     roster_count: int = 0
     privacy: dict[str, float] | None = None
     anneal: float = 1
+    standby: bool = False
     is_preview: bool = False
 
 

@@ -25,7 +25,7 @@ from sparsemerge.simulation.experiment import Experiment, LearningCurve
 from sparsemerge.simulation.local_training import TrainingJob, TrainingResult
 from sparsemerge.simulation.population import SimulatedMember, compute_member_losses
 from sparsemerge.simulation.trainers import SimulatedTrainer
-from sparsemerge.training.coordinate_map import FILE_NAME
+from sparsemerge.training.coordinate_map import FILE_NAME, count_preconditioner_bytes
 from sparsemerge.training.step_size import LARGEST_DIVERGENCE
 
 logger = logging.getLogger(__name__)
@@ -42,7 +42,8 @@ def run_sparse_arm(
     log_directory = (options.output_directory or experiment.directory) / "logs"
     log_directory.mkdir()
     map_path = adapter_directory / FILE_NAME
-    clock = RunClock(options, len(experiment.initial_values), map_path.stat().st_size if map_path.exists() else 0)
+    map_sizes = (map_path.stat().st_size, count_preconditioner_bytes(map_path)) if map_path.exists() else (0, 0)
+    clock = RunClock(options, len(experiment.initial_values), *map_sizes)
     with contextlib.ExitStack() as stack:
         cluster, invitations = None, None
         if machines.index == 0:
@@ -133,6 +134,8 @@ class _SparseRun:
         trainers = [trainer for trainer in self.trainers if trainer.agent.task]
         previous_step_count = sum(trainer.step_count for trainer in trainers)
         jobs = {trainer: trainer.create_job(*times) for trainer in trainers}
+        if self.clock.preconditioner_seconds:
+            jobs = {trainer: dataclasses.replace(job, has_preconditioner=False) for trainer, job in jobs.items()}
         results = self.experiment.workers.train_members(list(jobs.values()))
         step_count = sum(trainer.step_count for trainer in trainers) - previous_step_count
         local_divergences = [result.divergence for result in results.values() if result.divergence]

@@ -12,8 +12,8 @@ from sparsemerge.errors import SparsemergeError
 
 # On a CPU, the operands of this many values stay in the cache. On a GPU, their kernels outlast their launches.
 CPU_CHUNK_SIZE, GPU_CHUNK_SIZE = 2**19, 2**26
-# The agent stores such levels in about 3 bits each. Rounding delays 2% of a change's squared norm by one round.
-LEVELS_PER_RMS = 2
+# The agent stores such levels in 2.6 bits each. Rounding delays 4% of a change's squared norm by one round.
+LEVELS_PER_RMS = 1.4
 
 
 class _Chunk:
@@ -21,6 +21,7 @@ class _Chunk:
 
     def __init__(self, tensors: list[torch.Tensor]) -> None:
         self.tensors = tensors
+        self.deferred: torch.Tensor | None = None  # The part of the reference that has not been submitted.
         self._set_reference(torch.cat([tensor.detach().flatten() for tensor in tensors]))
 
     def follow_device(self) -> "_Chunk":
@@ -83,6 +84,7 @@ class AdapterChange:
         """Sets the tensors and the reference to the flat vector `start`."""
         for chunk, values in zip(self._chunks, start.split(self._sizes), strict=True):
             chunk.reference.copy_(values)
+            chunk.deferred = None
             torch._foreach_copy_(chunk.tensors, chunk.parts)
 
     @torch.no_grad()
@@ -91,7 +93,25 @@ class AdapterChange:
         for chunk, values in zip(self._chunks, start.split(self._sizes), strict=True):
             torch._foreach_sub_(chunk.tensors, chunk.parts)
             chunk.reference.copy_(values)
+            if chunk.deferred is not None:
+                chunk.reference += chunk.deferred
             torch._foreach_add_(chunk.tensors, chunk.parts)
+
+    @torch.no_grad()
+    def defer_change(self) -> None:
+        """Starts a new change at zero. The tensors keep the old one, and restore_change adds it to the new one."""
+        self.restore_change()
+        for chunk in self._chunks:
+            values = _flatten_dense_tensors(chunk.tensors)
+            chunk.deferred = values - chunk.reference
+            chunk.reference.copy_(values)
+
+    def restore_change(self) -> None:
+        """Makes the change include all that was deferred."""
+        for chunk in self._chunks:
+            if chunk.deferred is not None:
+                chunk.reference -= chunk.deferred
+                chunk.deferred = None
 
     @contextlib.contextmanager
     def use_values(self, values: torch.Tensor | None = None) -> Iterator[None]:

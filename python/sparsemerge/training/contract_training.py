@@ -105,8 +105,9 @@ def train_on_corpus(
                 batch = list(itertools.islice(examples, batch_size * accumulation_steps))
                 losses.append(trainer.run_step(batch, current_round.learning_rate))
                 token_count += sum(len(example.input_ids) - 1 for example in batch) * count_processes()
-            status = {"run_id": run.run_id, "accepted_sequence": current_round.sequence - 1}
-            run_on_main(functools.partial(checkpoint.record_round, status))
+            if current_round.sequence:
+                status = {"run_id": run.run_id, "accepted_sequence": current_round.sequence - 1}
+                run_on_main(functools.partial(checkpoint.record_round, status))
             passage_count = encoder.passage_count - record.passage_count
             current_round.epoch_count = record.add_passages(passage_count, epoch_length / count_processes())
             record.step_count += current_round.step_count

@@ -87,12 +87,8 @@ class Pipeline:
         task, (fields, prefetched_version) = self.task, self._submission
         connection, prefetcher = self._agent.get_connection(), self._replace_prefetcher()
 
-        def check_open() -> None:
-            if self._is_closed:  # The next Pipeline can get the same task, and write another delta to its file.
-                raise CancelledError
-
         def send_request() -> None:
-            check_open()
+            self._check_open()
             connection.client.submit_delta(task, **fields)
 
         def send_delta() -> bool:
@@ -115,13 +111,29 @@ class Pipeline:
             logger.info("round %d: trained %d steps%s", task.round, fields["step_count"], counters)
             return True
 
-        def get_task() -> tuple[Task, float, bool]:
-            is_discarded = not acceptance.result()
-            next_task = connection.wait_for_task(None if is_discarded else task, check_open)
-            return next_task, time.monotonic() + next_task.training_seconds, is_discarded
-
         self._acceptance = acceptance = run_in_background(send_delta)
-        self._next_task = run_in_background(get_task)
+        self._next_task = run_in_background(lambda: self._wait_for_task(task if acceptance.result() else None))
+
+    def skip_submission(self) -> None:
+        """Starts to await the next task, whose delta will include the change of this one."""
+        task, self.has_task, self._end_time = self.task, False, time.monotonic() + self.task.overlap_seconds
+        if get_rank() == 0:
+            self._next_task = run_in_background(lambda: self._wait_for_task(task))
+
+    def _wait_for_task(self, previous: Task | None) -> tuple[Task, float, bool]:
+        """Returns the next task, its end, and whether the training for `previous` is discarded, as with None."""
+        try:
+            task = self._agent.get_connection().wait_for_task(previous, self._check_open)
+        except ObsoleteTaskError as error:
+            if not previous:
+                raise
+            logger.warning("round %d is discarded: %s", previous.round, error)
+            return self._wait_for_task(None)
+        return task, time.monotonic() + task.training_seconds, not previous
+
+    def _check_open(self) -> None:
+        if self._is_closed:  # The next Pipeline can get the same task, and write another delta to its file.
+            raise CancelledError
 
     def receive_task(self, is_required: bool = True) -> bool:
         """Returns whether the task after the last submission has arrived, after waiting for it if `is_required`."""

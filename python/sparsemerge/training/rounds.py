@@ -47,7 +47,8 @@ class Round:
 
     Attributes:
         number: The round that receives the change. It can rise within the round if the member's steps are long.
-        sequence: The agent's number of that change. It is valid once iterate_steps has ended.
+        sequence: The agent's number of that change. Once iterate_steps has ended, it is valid, and 0 if a later
+            submission will include the change because the round needs no update of this member.
         learning_rate: The AdamW learning rate for the next step. It can change within the round.
         step_count: The number of steps that iterate_steps has yielded.
         training_seconds: The time of the completed steps, without what iterate_steps does between them.
@@ -110,7 +111,7 @@ class RoundLoop:
         )
         self._evaluator = evaluator
         self._candidates = CandidateFetcher(agent, task.run_id)
-        self._unchanged_round_count = self._token_count = 0
+        self._unchanged_round_count = self._token_count = self._deferred_step_count = 0
         self._write_seconds = self._rehearsal_seconds = 0.0
         self.start_from_task(task)
 
@@ -178,7 +179,7 @@ class RoundLoop:
         self._receive_task(current_round, is_required=self._pipeline.get_remaining_seconds() <= 0)
         self._follow_version()
         if self._pipeline.has_task and not self._has_budget(current_round):
-            current_round.sequence = self.task.sequence
+            current_round.sequence = 0 if self._is_deferred() else self.task.sequence
             return False
         self._report_tokens()
         self._controller.finish_step(self._change, current_round.step_count, self._get_progress(current_round))
@@ -198,6 +199,7 @@ class RoundLoop:
         start = self._take_start_point()
         assert start is not None
         self._change.reset_values(start)
+        self._deferred_step_count = 0
 
     def _follow_version(self) -> None:
         """Moves the unsubmitted change onto the start point of a new version, if there is one."""
@@ -251,9 +253,14 @@ class RoundLoop:
         private_rate = self._privacy.get_learning_rate(self.task) if self._privacy else None
         self._controller.sizes = StepSizes.from_task(self.task, private_rate)
 
+    def _is_pipelined(self) -> bool:
+        return self.task.overlap_seconds > 0 and not self._privacy  # A private round is planned from its task.
+
+    def _is_deferred(self) -> bool:
+        return self.task.standby and self._is_pipelined()
+
     def _finish_round(self, current_round: Round) -> None:
-        # A private round is planned from its task.
-        step_count, is_pipelined = current_round.step_count, self.task.overlap_seconds > 0 and not self._privacy
+        step_count, is_pipelined = current_round.step_count, self._is_pipelined()
         if not is_pipelined:
             release_memory()  # The probes, the evaluation and the agent need it next.
         self._monitor.check_model()
@@ -264,20 +271,30 @@ class RoundLoop:
         self._report_tokens()
         self._rehearse_conversations()
         self._controller.finish_round(self._change, step_count, run_on_main(lambda: current_round.epoch_count))
-        fields = {
-            "step_count": step_count,
-            "data_weight": self._controller.data_weight,
-            "scale": self._write_delta(current_round, is_pipelined),
-            # The time of a private step depends on the sampled contracts.
-            "step_seconds": 0 if self._privacy else current_round.training_seconds / max(1, step_count),
-        }
-        self._pipeline.submit_delta(fields, self._newest_version + 1 if is_pipelined else None)
+        if self._is_deferred():
+            self._change.defer_change()
+            self._deferred_step_count += step_count
+            self._pipeline.skip_submission()
+        else:
+            self._submit_delta(current_round)
         for name in sorted(self._versions):  # After the submission, this cannot delay the upload.
             if candidate := self._candidates.poll_candidate():
                 self._evaluate_version(*candidate)
             self._evaluate_version(*self._versions.pop(name), is_preview=name == PREVIEW)
         if not is_pipelined:
             self._pipeline.receive_task()
+
+    def _submit_delta(self, current_round: Round) -> None:
+        self._change.restore_change()
+        fields = {
+            "step_count": self._deferred_step_count + current_round.step_count,
+            "data_weight": self._controller.data_weight,
+            "scale": self._write_delta(current_round, self._is_pipelined()),
+            # The time of a private step depends on the sampled contracts.
+            "step_seconds": 0 if self._privacy else current_round.training_seconds / max(1, current_round.step_count),
+        }
+        self._deferred_step_count = 0
+        self._pipeline.submit_delta(fields, self._newest_version + 1 if self._is_pipelined() else None)
 
     def _rehearse_conversations(self) -> None:
         # A correction would hide from _write_delta that the steps have changed nothing.
