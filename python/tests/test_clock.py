@@ -15,6 +15,7 @@ from sparsemerge.simulation.population import SimulatedMember
 from sparsemerge.training.coordinate_map import CoordinateMap, TensorMap
 from sparsemerge.training.kernels import pack_frozen_layers
 from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.map_factors import compress_levels
 
 # With this many parameters, the scaled link carries 1,000 bytes a second.
 PARAMETER_COUNT = 64_000
@@ -114,3 +115,6 @@ def test_operation_counts_include_packed_layers_and_the_map(base_directory):
         trainer.coordinate_map = CoordinateMap({name: TensorMap(name, shape, *parts)})
         costs.append(count_relative_costs(*arguments).map_multiplications)
     assert 0 < 2 * costs[0] == pytest.approx(costs[1])
+    factors = compress_levels(torch.ones(8, shape[1], dtype=torch.int8))
+    trainer.coordinate_map = CoordinateMap(trainer.coordinate_map.tensor_maps, {name: factors})
+    assert count_relative_costs(*arguments).map_multiplications == pytest.approx(1.5 * costs[1])

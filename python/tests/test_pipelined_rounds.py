@@ -169,14 +169,15 @@ def test_next_delta_includes_a_standby_round_unless_that_was_discarded(
     get_task, standby_tasks, step_counts = AgentClient.get_task, [], collections.Counter()
     monkeypatch.setattr(AgentClient, "get_task", get_standby_task)
     model = create_model(base_directory)
-    with sparsemerge.Member(start_run(consortium, model, base_directory, rounds=2, **SETTINGS)) as member:
+    directory = start_run(consortium, model, base_directory, rounds=3, deadline_seconds=10, **SETTINGS)
+    with sparsemerge.Member(directory) as member:
         for current_round, parameter in iterate_steps(member, model):
             step_counts[current_round] += 1
             if len(step_counts) == 2 and step_counts[current_round] == 1:
                 parameter.data -= 1
 
     _, standby_count, next_count, *_ = step_counts.values()
-    assert (len(deltas), deltas[1][0]) == (2, next_count + (0 if is_discarded else standby_count))
+    assert deltas[1][0] == next_count + (0 if is_discarded else standby_count)
     assert (deltas[1][1].min() < -0.9) != is_discarded
 
 

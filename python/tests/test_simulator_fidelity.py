@@ -68,6 +68,10 @@ def run_trainer(member_directory, options, simulated_member, tokens, step_counts
         model_options = ModelOptions(device="cpu", precision="float32")
         trainer, tokenizer = load_trainer(member.get_adapter_config(), member.get_trainer_settings(), model_options)
         for current_round in member.iterate_rounds(trainer.model, tokenizer):
+            if options.step_seconds and current_round.number == 1:  # The preconditioner arrives during that round.
+                factors, member.coordinate_map.preconditioner_factors = member.coordinate_map.preconditioner_factors, {}
+            elif options.step_seconds:
+                member.coordinate_map.preconditioner_factors = factors
             for _ in current_round.iterate_steps():
                 batch_index = round(clock.seconds / STEP_SECONDS)
                 rows = select_batch_rows(simulated_member.rows, options.seed, batch_index, options.batch_size)

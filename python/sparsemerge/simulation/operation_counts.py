@@ -18,6 +18,7 @@ def count_relative_costs(trainer: BatchedTrainer, batch: Batch, probe_tokens: to
     adapters = trainer.layout.get_values()[None].to(trainer.device)
     state = OptimizerState.from_vector(adapters.new_zeros(2 * adapters.numel() + 1), ROUND_ADAM_BETAS)
     plain_count = _count_operations(BatchedTrainer(trainer.model, trainer.layout).compute_gradients, adapters, batch)
+    trainer.run_step(adapters, [state], batch, [0.0])  # The first step also decodes the preconditioner.
     step_count = _count_operations(trainer.run_step, adapters, [state], batch, [0.0])
     probe_count = _count_operations(trainer.compute_predictions, adapters[0], probe_tokens)
     pairs = [(part, torch.zeros_like(part)) for _, part in trainer.layout.split_values(adapters[0])]
