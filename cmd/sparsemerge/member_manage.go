@@ -100,14 +100,17 @@ func newMemberListCommand() *cobra.Command {
 		}
 		members := health.AnnotateMembers(status.Members, time.Now())
 		return printResult(command, members, func(output io.Writer) {
-			fmt.Fprintln(output, "ID\tNAME\tSTATE\tCONTRACTS\tROUNDS SAVED\tREFUSED\tLAST CONTACT\tNOTE")
+			fmt.Fprintln(output, "ID\tNAME\tSTATE\tCONTRACTS\tROUNDS SAVED\tLOSS GAIN\tREFUSED\tLAST CONTACT\tNOTE")
 			for _, member := range members {
-				lastContact := "-"
+				lastContact, lossGain := "-", "-"
+				if member.LossGain != nil {
+					lossGain = fmt.Sprintf("%.3f", *member.LossGain)
+				}
 				if member.LastContactSeconds != nil {
 					lastContact = formatSeconds(*member.LastContactSeconds) + " ago"
 				}
-				fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d of %d\t%d\t%s\t%s\n", member.ID, member.Name, member.DisplayState,
-					formatCount(member.ContractCount), member.SavedCount, member.EligibleCount, member.CountRefusals(), lastContact, escapeText(member.Note))
+				fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d of %d\t%s\t%d\t%s\t%s\n", member.ID, member.Name, member.DisplayState,
+					formatCount(member.ContractCount), member.SavedCount, member.EligibleCount, lossGain, member.CountRefusals(), lastContact, escapeText(member.Note))
 			}
 		})
 	})

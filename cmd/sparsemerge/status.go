@@ -118,6 +118,9 @@ func printRun(output io.Writer, run protocol.RunStatus) {
 		}
 		fmt.Fprintln(output)
 	}
+	for _, task := range run.MemberTasks {
+		fmt.Fprintf(output, "Members' task\t%s (median of %d)\n", describeScore(task.TaskScore, task.Version), task.ReportCount)
+	}
 	if operator.HasEnded(run) {
 		fmt.Fprintf(output, "Result\t%s\n", describeResult(run))
 	}

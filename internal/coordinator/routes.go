@@ -55,6 +55,7 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteRotateKey, member, c.caches.waitForCaches(c.handleRotateKey))
 	handle(protocol.RouteEvaluation, member, c.handleEvaluation)
 	handle(protocol.RouteCandidate, member, c.handleCandidate)
+	handle(protocol.RouteTaskScores, member, c.handleTaskScores)
 	handle(protocol.RouteStateLoss, member, c.handleStateLoss)
 	handle(protocol.RouteStateMark, member, c.handleStateMark)
 	handle(protocol.RouteWithdraw, member, c.handleWithdraw)

@@ -79,6 +79,9 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 	if err := derived.syncs.Wait(); err != nil {
 		return nil, err
 	}
+	if create.Subject, err = c.readSubject(ctx, request.Specification); err != nil {
+		return nil, err
+	}
 	debug.FreeOSMemory() // The weights cache is about to allocate as much as values took.
 	if err := c.waitForLastResult(ctx, request.Run); err != nil {
 		return nil, err
@@ -110,6 +113,14 @@ func (c *coordinator) readSpecification(ctx context.Context, name digest.Digest)
 		return specification, protocol.NewRefusal(protocol.CodeMalformed, "decode specification: %v", err)
 	}
 	return specification, specification.ValidateFields()
+}
+
+func (c *coordinator) readSubject(ctx context.Context, specification digest.Digest) (protocol.Subject, error) {
+	content, err := c.node.ReadBlob(ctx, specification)
+	if err != nil {
+		return protocol.Subject{}, err
+	}
+	return protocol.ParseSubject(content)
 }
 
 // readInitialValues returns the validated content of a staged checkpoint.

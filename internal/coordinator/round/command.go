@@ -53,6 +53,7 @@ type Command struct {
 	Restore       *Restore       `json:"restore,omitempty"`
 	Upgrade       *Upgrade       `json:"upgrade,omitempty"`
 
+	RecordTaskScores        *RecordTaskScores     `json:"record_task_scores,omitempty"`
 	ArchiveManifests        *ArchiveManifests     `json:"archive_manifests,omitempty"`
 	AddCompressedCheckpoint *CompressedCheckpoint `json:"add_compressed_checkpoint,omitempty"`
 
@@ -117,6 +118,7 @@ func (c *Command) getOperation() operation {
 		{c.LogStateLoss != nil, c.LogStateLoss},
 		{c.CountRefusals != nil, c.CountRefusals},
 		{c.ArchiveAudit != nil, c.ArchiveAudit},
+		{c.RecordTaskScores != nil, c.RecordTaskScores},
 		{c.ArchiveManifests != nil, c.ArchiveManifests},
 		{c.Restore != nil, c.Restore},
 		{c.Upgrade != nil, c.Upgrade},

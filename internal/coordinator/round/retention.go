@@ -75,6 +75,7 @@ func (r *Run) archiveRun() {
 	clear(r.Retained.Payloads)
 	r.Retained.Previews, r.Retained.CompressedStart = nil, protocol.BlobReference{}
 	clear(r.Participants)
+	clear(r.TaskRecords)
 	r.Screening = Screening{}
 	r.Retained.pruneVersions(r.GetVersion(), r.Evaluation.getFallbackVersion(), r.Evaluation.Result.Version)
 }

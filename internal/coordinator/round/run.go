@@ -40,6 +40,7 @@ type Run struct {
 	Recipe       recipe.State           `json:"recipe"`
 	Screening    Screening              `json:"screening"`
 	Evaluation   Evaluation             `json:"evaluation"`
+	TaskRecords  map[uint32]TaskRecord  `json:"task_records,omitempty"`
 
 	// TrainedTime is the total time of the trained rounds, and RecentRoundTimes has the times of the last ones.
 	TrainedTime      time.Duration   `json:"trained_time,omitzero"`
@@ -142,6 +143,7 @@ func (r *Run) markFinished(log auditor) {
 // CreateRun starts a run at version 0.
 type CreateRun struct {
 	Request           protocol.RunRequest    `json:"request"`
+	Subject           protocol.Subject       `json:"subject,omitzero"`
 	ParameterCount    int                    `json:"parameter_count"`
 	CheckpointSize    int64                  `json:"checkpoint_size"`
 	Compressed        protocol.BlobReference `json:"compressed,omitzero"`
@@ -177,7 +179,7 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 			Evaluation:   NewEvaluation(),
 		})
 		s.addVoters(s.GetLastRun())
-		log(protocol.AuditRecord{Event: protocol.EventRunCreated, Run: c.Request.Run, Detail: c.Request.Name})
+		log(protocol.AuditRecord{Event: protocol.EventRunCreated, Run: c.Request.Run, Detail: c.Request.Name, Subject: c.Subject, Settings: &c.Request.Settings})
 	}), nil
 }
 

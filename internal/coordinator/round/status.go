@@ -23,6 +23,7 @@ func (s *State) GetStatus(elapsed time.Duration) protocol.Status {
 	if run := s.GetLastRun(); run != nil {
 		last := &status.Runs[len(status.Runs)-1]
 		last.LastMerge, last.LossRegression = cmp.Or(last.LastMerge, s.Audit.Activity.LastMerge), run.getRegression()
+		last.MemberTasks = run.summarizeTasks()
 		last.IsResultPending = last.IsResultUndecided && s.IsResultPending(run)
 	}
 	for _, member := range s.Members {
@@ -39,6 +40,7 @@ func (s *State) GetStatus(elapsed time.Duration) protocol.Status {
 			memberStatus.EligibleCount++ // SavedCount already includes the unpublished round.
 		}
 		if run := s.GetLastRun(); run != nil {
+			memberStatus.LossGain = run.getLossGain(member.ID)
 			memberStatus.WeightLimited = run.Screening.State.IsWeightLimited(member.ID)
 		}
 		if run := s.GetLastRun(); run != nil && run.Round != nil {

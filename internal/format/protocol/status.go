@@ -65,6 +65,8 @@ type RunStatus struct {
 	IsLastUnconfirmed bool   `json:"is_last_unconfirmed,omitzero"`
 	// IsResultPending is true if IsResultUndecided is true only because the wait for the votes has not ended.
 	IsResultPending bool `json:"is_result_pending,omitzero"`
+	// MemberTasks summarizes the scores that members have reported.
+	MemberTasks []TaskSummary `json:"member_tasks,omitempty"`
 	// LastMerge is the newest publication that has updates.
 	LastMerge *Publication `json:"last_merge,omitempty"`
 	// CurrentLoss is the newest representative point of Losses, or the newest point if none is representative.
@@ -110,6 +112,9 @@ type Publication struct {
 
 // MemberStatus summarizes one member. Its round counts refer to the last run.
 type MemberStatus struct {
+	// LossGain is how far the member's newest held-out loss is below the base model's. A private member has none.
+	LossGain *float64 `json:"loss_gain,omitempty"`
+
 	ID            uint32            `json:"id"`
 	Name          string            `json:"name"`
 	State         MemberState       `json:"state"`
@@ -269,6 +274,9 @@ type AuditRecord struct {
 	Code     Code      `json:"code,omitempty"`
 	// TrainedSeconds is set on EventPublished: the run's training time up to that version.
 	TrainedSeconds float64 `json:"trained_seconds,omitzero"`
+	// Subject and Settings are set on EventRunCreated.
+	Subject  Subject      `json:"subject,omitzero"`
+	Settings *RunSettings `json:"settings,omitempty"`
 	// Count is set on EventRefusalsCounted.
 	Count  uint64 `json:"count,omitempty"`
 	Detail string `json:"detail,omitempty"`
