@@ -24,7 +24,7 @@ const minimumProposalDelay = 100 * time.Millisecond
 
 // keyframeSpans are the distances, in keyframes, of the earlier ones from which a difference leads to a new keyframe.
 // That from the last one would be as large as the rounds' differences together.
-var keyframeSpans = []int{2, 3, 4}
+var keyframeSpans = []int{2, 4}
 
 // derivation is a kind of blob that every replica builds from its weights, with the same bytes, and the leader then commits.
 type derivation struct {

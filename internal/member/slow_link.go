@@ -14,6 +14,8 @@ const (
 	minimumReadyLag = 3
 	// minimumMeasurementTime keeps round trips and network buffers from deciding the speed of a link.
 	minimumMeasurementTime = 2 * time.Second
+	// slowLinkShare of slowest_link_mbit makes a link too slow. With headers and round trips, a link of that speed measures 0.84.
+	slowLinkShare = 0.75
 	// linkMargin is the share of a measured speed that the member asks the operator to rely on.
 	linkMargin      = 0.9
 	bytesPerMegabit = 125_000
@@ -44,7 +46,7 @@ func (a *agent) recordDownload(byteCount int64, duration time.Duration) {
 		if duration < minimumMeasurementTime {
 			return
 		}
-		if bytesPerSecond < linkMargin*view.SlowestLinkMbit*bytesPerMegabit {
+		if bytesPerSecond < slowLinkShare*view.SlowestLinkMbit*bytesPerMegabit {
 			requiredMbit = computeRequiredMbit(bytesPerSecond)
 			a.reportError(fmt.Errorf("this member is too far behind to train, and its link carries %.2g Mbit/s; ask the operator to lower slowest_link_mbit to %g",
 				bytesPerSecond/bytesPerMegabit, requiredMbit))

@@ -17,7 +17,7 @@ func TestLinkIsReportedOnlyIfItIsSlowAndTheMemberFarBehind(t *testing.T) {
 		linkMbit   float64
 		duration   time.Duration
 		isReported bool
-	}{{50, 2, 10 * time.Second, true}, {50, 4.8, 10 * time.Second, false}, {1, 2, 10 * time.Second, false}, {50, 2, time.Second, false}} {
+	}{{50, 2, 10 * time.Second, true}, {50, 4.2, 10 * time.Second, false}, {1, 2, 10 * time.Second, false}, {50, 2, time.Second, false}} {
 		a := &agent{cluster: new(client.Client), logger: slog.New(slog.DiscardHandler)}
 		a.state.Store(&state{Run: runState{Version: new(heldVersion)}})
 		a.view.Store(&timedView{View: client.View{View: protocol.View{Version: test.lag, SlowestLinkMbit: 5}, Round: new(protocol.Descriptor)}})

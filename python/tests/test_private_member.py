@@ -328,7 +328,7 @@ def test_withdrawn_contract_discards_the_residual_and_the_outbox(
     assert (tmp_path / "firm" / PENDING_SCAN_FILE_NAME).exists()
     consortium.start_process("agent", consortium.binary, "member", "agent", "--directory=firm", "--exit-with-stdin")
     wait_until(lambda: consortium.run_command("member", "status", "--directory=firm")["agent_running"])
-    task = types.SimpleNamespace(run_id=consortium.get_run()["id"], version=0)
+    task = types.SimpleNamespace(run_id=consortium.get_run()["id"], version=0, is_preview=False)
     with pytest.raises(ObsoleteTaskError, match="has not finished its scan"):  # The same hold stops the outbox.
         AgentClient(tmp_path / "firm").report_evaluation(task, 1.0, 1.0)
     wait_until(lambda: not consortium.run_command("member", "status", "--directory=firm")["outbox_round"])

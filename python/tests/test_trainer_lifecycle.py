@@ -307,12 +307,12 @@ def test_last_loss_does_not_cover_a_contract_that_is_removed_during_its_evaluati
     consortium.enroll_member("firm")
     consortium.create_run(adapter_directory, rounds=2)
     interrupt = """
-def interrupt(evaluator, version, is_final=False):
+def interrupt(evaluator, version, is_final=False, is_preview=False):
     if is_final:
         module.VersionEvaluator.evaluate_version = original
         min(pathlib.Path("data").rglob("*.txt")).unlink()
         evaluator._evaluate = lambda: 1000.0
-    original(evaluator, version, is_final)
+    original(evaluator, version, is_final, is_preview)
 """
     target = ("training.version_evaluation", "VersionEvaluator.evaluate_version")
     assert start_patched_trainer(consortium, data_directory, *target, interrupt).wait(TIMEOUT_SECONDS) == 0
