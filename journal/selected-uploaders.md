@@ -33,7 +33,8 @@ and its period could coincide with the partition period, so that a member would 
 | Call as many as are missing | not built: the round then waits for the slowest link among them, and for another timeout if one fails |
 | **End every standby** | chosen: the fastest links win. It costs up to 35% more bytes in that round |
 | Remember each member that was late, and select another beside it | not built: at 1% failures a round, a memory of ten rounds selects 10% more |
-| **Select as many more as the largest count of late members in the last 8 rounds** | chosen: one number. It ignores rounds in which most were late, where more uploads would add to an overload |
+| Select as many more as the most members that were late in one of the last 8 rounds | built first. One round that met its timeout by 0.1 s added 8 uploads to a quorum of 24, and 19% of the bytes were stale |
+| **One more for each member that has missed a timeout, and as many as substitutes had to send in two of the last 16 rounds** | chosen. A member that is only just late arrives before any substitute, and so adds nothing. Rounds in which most were late do not count, because more uploads would add to an overload |
 
 With 400 members in the state machine's tests, over 90% of the uploads are saved without failures, with 1% failing, and with a tenth falling silent. The last case needs substitutes in at most 2 of 50 rounds, the others in none.
 

@@ -90,6 +90,7 @@ func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
 	}
 	a.onStep("upload.after_receipt")
 	if view.Round != nil {
+		a.planner.RecordCommit(time.Since(startTime) - result.TransferTime)
 		a.cluster.SetLeadTime(a.planner.RecordUpload(view.View, result.TransferTime))
 	}
 	receipt := result.Receipt

@@ -38,7 +38,7 @@ type Task struct {
 	Version uint32         `json:"version"`
 	// IsPreview is true if the agent holds only the preview of its version.
 	IsPreview bool `json:"is_preview"`
-	// IsStandby is true if the round will probably take no update from the task's delta.
+	// IsStandby is true if the round will probably take no update from the task's delta, and a substitute's could do without it.
 	IsStandby bool `json:"standby"`
 	// Sequence identifies the task's delta. It increases by one with each accepted delta.
 	Sequence uint64 `json:"sequence"`
@@ -133,7 +133,7 @@ func (a *agent) describeTask(view *timedView, current *state, mode TrainerMode) 
 			return nil
 		}
 		task.ID, task.State, task.Round = formatTaskID(run.ID, view.Round.Round, task.Sequence), TaskTrain, view.Round.Round
-		if task.IsStandby = view.Member.IsStandby; run.Version.Number+schedule.MaximumVersionLag < view.Version {
+		if task.IsStandby = view.Member.IsStandby && run.Residual != nil; run.Version.Number+schedule.MaximumVersionLag < view.Version {
 			task.Version = run.Version.Number
 		}
 	}
@@ -179,7 +179,8 @@ func (a *agent) issueTask(previousID string, mode TrainerMode) (*Task, error) {
 		return nil, a.convertAbandonedScan()
 	}
 	task := a.describeTask(view, current, mode)
-	if task == nil || task.ID == previousID {
+	// A pipelined trainer that has submitted no delta for the round must learn of a discard, and then gets the task again.
+	if task == nil || (task.ID == previousID && (mode != ModePipelined || task.State == TaskFinished)) {
 		return nil, nil
 	}
 	if task.State == TaskFinished {
@@ -197,6 +198,9 @@ func (a *agent) issueTask(previousID string, mode TrainerMode) (*Task, error) {
 	}
 	if err := a.state.Load().Run.refuseCarriedChange(previousID); err != nil && mode == ModePipelined {
 		return nil, err
+	}
+	if task.ID == previousID {
+		return nil, nil
 	}
 	if err := a.prepareTask(view, task); err != nil {
 		return nil, fmt.Errorf("prepare the task of round %d: %w", task.Round, err)

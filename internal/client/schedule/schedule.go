@@ -28,6 +28,8 @@ const (
 	initialBackoff = 0.125
 	// deltaWaitFraction of a round is how long an upload waits for a late delta. The timeout is a tenth after the target.
 	deltaWaitFraction = 0.03
+	// largestCommitFraction of a round bounds the time that counts as a commit, which can include a wait for other members.
+	largestCommitFraction = 0.1
 	// An update is made smaller, at most by largestUpdateDivisor, if its bytes take over uploadShare of a round, over
 	// shortestUploadLimitSeconds, and over slowestLinkMargin times their time at slowest_link_mbit. The first
 	// uploadRoundTripCount round trips of an upload do not depend on its size.
@@ -37,8 +39,8 @@ const (
 
 // Planner holds one member's measurements. Its zero value is ready, and it is safe for concurrent use.
 type Planner struct {
-	mutex                                               sync.Mutex
-	submissionSeconds, secondsPerByte, roundTripSeconds window
+	mutex                                                              sync.Mutex
+	submissionSeconds, secondsPerByte, roundTripSeconds, commitSeconds window
 	// slowestLinkMbit is that of the last upload's view.
 	slowestLinkMbit      float64
 	allowsSmallerUpdates bool
@@ -90,6 +92,13 @@ func (p *Planner) RecordSubmission(duration time.Duration) {
 	p.submissionSeconds.addSample(max(0, duration.Seconds()))
 }
 
+// RecordCommit records the time from the end of an upload to its receipt.
+func (p *Planner) RecordCommit(duration time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.commitSeconds.addSample(duration.Seconds())
+}
+
 // RecordUpload records the transfer time of an update in the round of view, and returns the lead time to report. It uses the
 // byte limit and not the update's size, because the latency of a nearly empty update would look like a slow link.
 func (p *Planner) RecordUpload(view client.View, duration time.Duration) time.Duration {
@@ -113,12 +122,12 @@ func (p *Planner) getUploadTime(view client.View) time.Duration {
 	return protocol.ConvertSeconds(p.getLatencySeconds() + float64(p.computeByteLimit(view.Round))*p.secondsPerByte.getMedian(1/(bytesPerMegabit*view.SlowestLinkMbit)))
 }
 
-// GetLeadTime returns the expected time from the end of training to the end of the upload in the round of view.
+// GetLeadTime returns the expected time from the end of training to the receipt in the round of view.
 func (p *Planner) GetLeadTime(view client.View) time.Duration {
 	uploadTime := p.getUploadTime(view)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return protocol.ConvertSeconds(p.submissionSeconds.getMedian(0)) + uploadTime
+	return protocol.ConvertSeconds(p.submissionSeconds.getMedian(0)+min(p.commitSeconds.getMedian(0), largestCommitFraction*view.Round.RoundSeconds)) + uploadTime
 }
 
 // PlanUpload returns the time until an update must be taken from the residual even without a delta, or at most 0.

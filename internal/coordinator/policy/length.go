@@ -15,6 +15,8 @@ const (
 	bytesPerMegabit = 125_000
 	// plannedClockLatencySeconds is the time from a close to the next opening on the planned clock, which measures nothing.
 	plannedClockLatencySeconds = 1
+	// transferOverhead covers the headers of TLS, TCP and IP, and lost packets.
+	transferOverhead = 1.1
 	// shortestTrainingSeconds bounds the rate of versions of a small adapter.
 	shortestTrainingSeconds = 1
 	// firstDeltaUpdateCount is the assumed size of a delta, in updates, so that round 1 trains as long as the later ones.
@@ -65,7 +67,7 @@ func computeRoundLength(run *round.Run, next *round.Round) (trainingSeconds, rou
 		} else { // In the other rounds a member sends from its residual, which the partitions' turns need.
 			stepSeconds /= pipelinedRoundsPerStep
 		}
-		measuredSeconds := max(transferSeconds, run.LeadTimes.Median.Seconds())
+		measuredSeconds := max(transferOverhead*transferSeconds, run.LeadTimes.Median.Seconds())
 		if settings.PlannedClock {
 			measuredSeconds = transferSeconds + plannedClockLatencySeconds
 		}

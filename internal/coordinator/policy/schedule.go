@@ -21,7 +21,7 @@ const (
 	timeoutPercent = 110
 	// latestTimeoutPercent of the deadline leaves the rest to the uploads of substitutes.
 	latestTimeoutPercent = 90
-	// leadTimePercent covers what a lead time omits: the delay of the view, and the commit of the update.
+	// leadTimePercent covers the variation of a lead time, and the delay of the view.
 	leadTimePercent = 150
 	// A minority's lead times extend the timeout up to minorityTimeoutLimit, or up to leadTimeSpread times the median.
 	minorityTimeoutLimit = 3 * time.Second
@@ -55,12 +55,13 @@ func scheduleRound(run *round.Run, next *round.Round) {
 	}
 }
 
-// selectUploaders takes the quorum, the spares, and as many members as were recently late, from the front of the queue.
-// It takes all in round 1 and after an empty round, whose successor needs every member's statistics.
+// selectUploaders takes the quorum, the spares, and as many members as recent rounds have lacked, from the front of the queue.
+// A member that has missed a timeout since its last save does not count. It takes all in round 1 and after an empty round,
+// whose successor needs every member's statistics.
 func selectUploaders(run *round.Run, next *round.Round) round.Uploaders {
 	quorumCount, version := next.Descriptor.QuorumCount, run.GetVersion()
 	uploaders := round.Uploaders{SpareCount: (quorumCount*sparePercent + 50) / 100}
-	selectedCount := quorumCount + uploaders.SpareCount + slices.Max(run.RecentLateCounts[:])
+	selectedCount := quorumCount + uploaders.SpareCount + run.CountExtraUploaders()
 	if run.LastPublication == nil || run.LastPublication.SavedCount == 0 {
 		selectedCount = len(next.Roster)
 	}
@@ -75,7 +76,9 @@ func selectUploaders(run *round.Run, next *round.Round) round.Uploaders {
 		} else if index >= selectedCount {
 			continue
 		}
-		uploaders.Selected.AddMember(entry.member)
+		if uploaders.Selected.AddMember(entry.member); run.Participants[entry.member].TimeoutCount > 0 {
+			selectedCount++
+		}
 	}
 	return uploaders
 }

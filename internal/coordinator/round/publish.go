@@ -74,7 +74,7 @@ func (r *Run) SimulatePublication(command *Publish) *Run {
 
 func (r *Run) addVersion(command *Publish) {
 	r.countParticipation(r.Round)
-	r.RecentLateCounts[int(command.Round)%len(r.RecentLateCounts)] = r.Round.Uploaders.LateCount
+	r.recordSubstitutes(r.Round)
 	if len(r.Round.Saved) > 0 {
 		r.TrainedRoundCount++
 		if r.TrainedTime += command.TrainedTime; command.TrainedTime > 0 {

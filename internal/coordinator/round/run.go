@@ -49,9 +49,9 @@ type Run struct {
 	PlannedRoundCount int `json:"planned_round_count,omitzero"`
 	// CoarseRoundCount counts the rounds since the last trained one in which minimum_updates members without a weight limit sent an update.
 	CoarseRoundCount int `json:"coarse_round_count,omitzero"`
-	// RecentLateCounts has Uploaders.LateCount of the last rounds, indexed by the round modulo its length.
-	RecentLateCounts [8]int    `json:"recent_late_counts,omitzero"`
-	LeadTimes        LeadTimes `json:"lead_times,omitzero"`
+	// RecentExtraCounts has the further uploaders that each of the last rounds would have needed, indexed by the round modulo its length.
+	RecentExtraCounts [16]int   `json:"recent_extra_counts,omitzero"`
+	LeadTimes         LeadTimes `json:"lead_times,omitzero"`
 }
 
 // Participant is what a run remembers about a member.

@@ -85,6 +85,9 @@ func (c *Save) decideEligible(run *Run) (decision, error) {
 		}
 		// Statistics of pending updates count, or a step that makes every update nearly empty would never be corrected.
 		run.changeParticipant(c.Member, func(participant *Participant) { participant.Statistics = c.Statistics })
+		if uploaders := &round.Uploaders; !uploaders.Selected.HasMember(c.Member) && uploaders.SubstituteCount < uploaders.MissingCount {
+			uploaders.SubstituteCount++
+		}
 		round.Uploaders.removeMember(c.Member)
 		if round.Pending[c.Member] = update; update.HasSlot && len(round.Saved) > 0 {
 			run.saveUpdate(c.Member)

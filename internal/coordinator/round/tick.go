@@ -27,9 +27,9 @@ func (c *Tick) computeDecision(s *State, _ *Command) (decision, error) {
 		}
 		// This uses the state before the tick, so that an update that was sent at the timeout still counts.
 		closesEmpty := run.isMinimumUnreachable()
-		// More members are no remedy if most are late, and round 1 has no common start.
-		if !round.HasTimedOut() && c.Elapsed >= round.Uploaders.Timeout && c.Round > 1 && 2*round.countArrivedUpdates() >= round.Descriptor.QuorumCount {
-			round.Uploaders.LateCount = round.Uploaders.Selected.CountMembers()
+		missingCount := round.Descriptor.QuorumCount - round.countArrivedUpdates()
+		if !round.HasTimedOut() && c.Elapsed >= round.Uploaders.Timeout && 2*missingCount <= round.Descriptor.QuorumCount {
+			round.Uploaders.MissingCount = max(0, missingCount)
 		}
 		round.Elapsed = c.Elapsed
 		run.settleUpdates()

@@ -23,8 +23,10 @@ type Uploaders struct {
 	Timeout time.Duration `json:"timeout,omitzero"`
 	// TargetSpread is the time before Round.Target over which the members' own targets are spread.
 	TargetSpread time.Duration `json:"target_spread,omitzero"`
-	// LateCount is the size that Selected had at Timeout.
-	LateCount int `json:"late_count,omitzero"`
+	// MissingCount updates of the quorum were missing at Timeout, and substitutes have sent SubstituteCount of them. Both
+	// are 0 if most were missing, which more selected members would not have prevented.
+	MissingCount    int `json:"missing_count,omitzero"`
+	SubstituteCount int `json:"substitute_count,omitzero"`
 }
 
 func (u *Uploaders) removeMember(member uint32) {
@@ -92,6 +94,21 @@ func (r *Run) endPriority() {
 		r.changeParticipant(member, func(participant *Participant) { participant.TimeoutCount++ })
 		r.deselectMember(member)
 	}
+}
+
+// CountExtraUploaders returns how many further members two of the recent rounds have needed. A single failure adds none.
+func (r *Run) CountExtraUploaders() int {
+	counts := r.RecentExtraCounts
+	slices.Sort(counts[:])
+	return counts[len(counts)-2]
+}
+
+func (r *Run) recordSubstitutes(round *Round) {
+	count := round.Uploaders.SubstituteCount
+	if count > 0 {
+		count += r.CountExtraUploaders()
+	}
+	r.RecentExtraCounts[int(round.Descriptor.Round)%len(r.RecentExtraCounts)] = count
 }
 
 // LeadTimes summarize how long the members in contact report that they need from the end of training to the end of an upload.

@@ -188,7 +188,9 @@ func (m *member) contributeUpdate(ctx context.Context, view *timedView) (err err
 			return err
 		}
 	}
+	uploadStart := time.Now()
 	transferTime, err := m.sendTimedUpload(ctx, update)
+	m.planner.RecordCommit(time.Since(uploadStart) - transferTime)
 	if leadTime := m.planner.RecordUpload(view.View, transferTime); !m.isOldClient {
 		m.client.SetLeadTime(leadTime)
 	}
