@@ -6,6 +6,9 @@ import (
 	"sparsemerge/internal/client/schedule"
 )
 
+// shortestDeltaWait lets a fast trainer's delta precede the update also in a round that is shorter than the lead time.
+const shortestDeltaWait = 100 * time.Millisecond
+
 // recentDeltaRoundCount is the number of rounds that the step of a supported member spans.
 const recentDeltaRoundCount = 4
 
@@ -59,7 +62,11 @@ func (a *agent) fillOutbox(view *timedView) error {
 	if !a.isUpdateUseful(current, view) {
 		return nil
 	}
-	if delay := a.planner.PlanUpload(view.View, time.Since(view.receiveTime)); delay > 0 && current.Run.StandbyRound != view.Round.Round {
+	delay := a.planner.PlanUpload(view.View, time.Since(view.receiveTime))
+	if task := current.Run.getOpenTask(); task != nil && task.Descriptor.Round == view.Round.Round {
+		delay = max(delay, shortestDeltaWait-time.Since(task.IssueTime).Abs())
+	}
+	if delay > 0 && current.Run.StandbyRound != view.Round.Round {
 		a.updateTimer.Reset(delay)
 		return nil
 	}
