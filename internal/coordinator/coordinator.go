@@ -17,6 +17,7 @@ import (
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/coordinator/manifests"
 	"sparsemerge/internal/coordinator/mergepool"
+	"sparsemerge/internal/coordinator/stores"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
@@ -48,7 +49,7 @@ type coordinator struct {
 	caches     *cacheOrigin
 	store      *store.Store
 	intake     *store.Intake
-	stores     *storeSupervisor
+	stores     *stores.Supervisor
 	payloads   *payloadReader
 	peerClient *http.Client
 
@@ -148,10 +149,7 @@ func (c *coordinator) openStore() (err error) {
 	})
 	c.worker = &merging.Worker{Name: c.Credentials.Name, Client: peers, OpenPayload: c.store.OpenPayload}
 	c.payloads.local, c.intake = c.store, store.NewIntake(c.store)
-	c.stores = &storeSupervisor{
-		settings: c.Config, machine: c.machine, node: c.node, local: c.store, executeCommand: c.executeCommand,
-		listAggregators: func() []protocol.AggregatorStatus { return c.pool.ListAggregators() },
-	}
+	c.stores = c.newStoreSupervisor()
 	return err
 }
 

@@ -26,7 +26,7 @@ func (c *coordinator) newMetricsHandler() handler {
 		c.machine.readWithClock(func(state *round.State, elapsed time.Duration) { snapshot.Status = state.GetStatus(elapsed) })
 		_, snapshot.BlobBytes = c.node.GetStore().GetUsage()
 		snapshot.BlobBytes += c.store.GetReport().ByteCount
-		for _, listed := range c.stores.getDirectory().Stores {
+		for _, listed := range c.stores.GetDirectory().Stores {
 			snapshot.StoreAvailability[listed.Name] = !listed.IsUnavailable
 		}
 		return snapshot

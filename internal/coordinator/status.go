@@ -101,7 +101,7 @@ func (c *coordinator) getStatus(ctx context.Context) (status protocol.Status) {
 	var group sync.WaitGroup
 	group.Go(func() { readiness = c.collectReadiness(ctx) })
 	var stores []protocol.StoreStatus
-	group.Go(func() { stores = c.stores.listStatus(ctx) })
+	group.Go(func() { stores = c.stores.ListStatus(ctx) })
 	reports := c.collectReports(ctx)
 	group.Wait()
 	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) {

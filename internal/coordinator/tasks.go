@@ -41,7 +41,7 @@ func (c *coordinator) startTasks(ctx context.Context, group *errgroup.Group) {
 		{name: "probe quorum", step: c.probeQuorum, getInterval: func() time.Duration { return quorumProbeInterval }},
 		{name: "count refusals", step: c.flushCounts, getInterval: func() time.Duration { return countFlushInterval }},
 		c.newMembershipTask(),
-		c.stores.newTask(),
+		c.newStoreTask(),
 		{name: "request signing key", step: c.requestSigningKey, followsProgress: true},
 		{name: "follow versions", step: follower.followVersions, getInterval: follower.getInterval, followsProgress: true},
 		{name: "commit elapsed time", step: c.commitElapsedTime, getInterval: c.getTickDelay, followsProgress: true},

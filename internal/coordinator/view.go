@@ -125,7 +125,7 @@ func (c *coordinator) newMembershipTask() task {
 func (c *coordinator) completeView(view protocol.View, content unsignedContent) (protocol.View, error) {
 	view.Caches = c.caches.assignCaches(view, c.Node.LinkMbit)
 	if view.Member.ID != 0 {
-		view.Stores = c.stores.getDirectory().ListUploadAddresses(view.Member.ID)
+		view.Stores = c.stores.GetDirectory().ListUploadAddresses(view.Member.ID)
 	}
 	if content.disclosure != nil {
 		signed, err := signMessage(c, *content.disclosure)

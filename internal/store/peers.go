@@ -27,7 +27,7 @@ const (
 	routeAddPayload protocol.Route = "POST /v1/store/payloads"         // the input of writePayload -> the instance
 	routeGetPayload protocol.Route = "GET /v1/store/payloads/{digest}" // bytes
 
-	readProgressTimeout = 5 * time.Second
+	readProgressTimeout = 10 * time.Second
 	maximumReplySize    = 1 << 20
 )
 

@@ -15,10 +15,10 @@ import (
 
 const (
 	// copyProgressTimeout ends a copy over a failed link. A copy to a failed store ends earlier, once the directory says so.
-	copyProgressTimeout = 10 * time.Second
+	copyProgressTimeout = 20 * time.Second
 	copyCheckInterval   = 250 * time.Millisecond
-	// laggingCopyTimeout bounds the copies that the receipt does not need. A store fetches later what it then lacks.
-	laggingCopyTimeout = 10 * time.Second
+	// laggingUploadLimit bounds the uploads whose copies continue after the receipt. A store fetches later what it then lacks.
+	laggingUploadLimit = 64
 )
 
 // replication copies one upload to a store of each replica.
@@ -153,10 +153,14 @@ func (r *replication) waitForMajority(ctx context.Context, name digest.Digest) (
 func (r *replication) close() {
 	r.finishSpool(digest.Digest{})
 	r.endRetries()
-	timer := time.AfterFunc(laggingCopyTimeout, r.cancel)
+	mayLag := r.store.laggingUploads.TryAcquire(1)
+	if !mayLag {
+		r.cancel()
+	}
 	go func() {
-		r.copies.Wait()
-		timer.Stop()
+		if r.copies.Wait(); mayLag {
+			r.store.laggingUploads.Release(1)
+		}
 		r.cancel()
 		r.spool.close()
 	}()

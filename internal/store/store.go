@@ -18,6 +18,8 @@ import (
 	"path/filepath"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
@@ -42,9 +44,10 @@ type Config struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	config   Config
-	instance string
-	files    *blob.Store
+	config         Config
+	instance       string
+	files          *blob.Store
+	laggingUploads *semaphore.Weighted
 	// directoryChanges notifies when directory is replaced.
 	directoryChanges wait.Broadcaster
 
@@ -79,7 +82,7 @@ func OpenStore(config Config) (*Store, error) {
 	}
 	_ = durable.RemoveTemporaries(config.DataDirectory) // A file that cannot be deleted costs only its space.
 	s := &Store{
-		config: config, instance: rand.Text(), files: files,
+		config: config, instance: rand.Text(), files: files, laggingUploads: semaphore.NewWeighted(laggingUploadLimit),
 		assigned: map[digest.Digest]*assignedPayload{}, records: map[digest.Digest]*record{}, arrivingCounts: map[updateKey]int{},
 	}
 	for _, name := range files.ListBlobs() {

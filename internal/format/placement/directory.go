@@ -21,6 +21,8 @@ type Store struct {
 	Instance string `json:"instance"`
 	// IsUnavailable is true while the store does not answer the leader, or cannot write to its disk.
 	IsUnavailable bool `json:"is_unavailable,omitzero"`
+	// IsAbandoned is true once that has lasted so long that the other stores of its replica should fetch its payloads.
+	IsAbandoned bool `json:"is_abandoned,omitzero"`
 	// IsLeaving is true for a store that is being removed, and IsDrained once the other stores of its replica have its payloads.
 	IsLeaving bool `json:"is_leaving,omitzero"`
 	IsDrained bool `json:"is_drained,omitzero"`
@@ -158,11 +160,11 @@ func (d Directory) ListUploadAddresses(member uint32) (addresses []string) {
 }
 
 // ListAssignedStores returns the one store of each replica that must have the payload: the one that the payload names
-// while that is active, and otherwise one of targets by rendezvous hashing.
+// unless that is abandoned or leaving, and otherwise one of targets by rendezvous hashing.
 func (d Directory) ListAssignedStores(payload Payload, targets Targets) map[uint64]Store {
 	assigned := map[uint64]Store{}
 	for _, name := range payload.Stores {
-		if store, isFound := d.FindStore(name); isFound && store.isActive() {
+		if store, isFound := d.FindStore(name); isFound && !store.IsAbandoned && !store.IsLeaving {
 			assigned[store.Replica] = store
 		}
 	}

@@ -24,7 +24,7 @@ func newDirectory(storeCounts ...int) Directory {
 			responses[name] = Response{Name: name, Address: name, Replica: uint64(index + 1), Report: Report{Instance: "first"}}
 		}
 	}
-	directory, _ := Directory{}.PlanRevision(len(storeCounts), responses, successors)
+	directory, _ := Directory{}.PlanRevision(Observation{ReplicaCount: len(storeCounts), Responses: responses, Successors: successors})
 	return directory
 }
 
@@ -94,7 +94,10 @@ func TestOnlyTheShareOfALostStoreMovesAndItSpreadsOverItsReplica(t *testing.T) {
 		payloads = append(payloads, Payload{Digest: digest.ComputeSHA256(fmt.Append(nil, index)), Stores: []string{"aggregator-1-0", "aggregator-2-0", "aggregator-3-0"}})
 	}
 	require.Len(t, directory.AssignPayloads(payloads), 3)
-	assigned := directory.markUnavailable("aggregator-1-0").AssignPayloads(payloads)
+	directory = directory.markUnavailable("aggregator-1-0")
+	require.Len(t, directory.AssignPayloads(payloads), 3, "expected no repair for a short outage")
+	directory.Stores[0].IsAbandoned = true
+	assigned := directory.AssignPayloads(payloads)
 	require.Len(t, assigned, 6)
 	for index := 1; index < 5; index++ {
 		require.InDelta(t, 250, len(assigned[fmt.Sprint("aggregator-1-", index)]), 50)

@@ -56,6 +56,17 @@ type Response struct {
 	Replica       uint64
 }
 
+// Observation is what the leader knows about the stores and the coordinators. Its keys are names.
+type Observation struct {
+	ReplicaCount int
+	// Responses has the latest response of each store that is not silent.
+	Responses map[string]Response
+	// Abandoned has the stores that have been unavailable for long.
+	Abandoned map[string]bool
+	// Successors maps each coordinator that is a member to the one that is replacing it, or to "".
+	Successors map[string]string
+}
+
 // AssignPayloads returns the payloads that each store must have, by name.
 func (d Directory) AssignPayloads(payloads []Payload) map[string][]Payload {
 	assignments, targets := map[string][]Payload{}, d.ListTargets()
@@ -72,10 +83,10 @@ func (d Directory) IsComplete(report Report) bool {
 	return report.Revision == d.Revision && report.MissingCount == 0
 }
 
-// PlanRevision returns the directory that follows from the responses, by name, to assignments that were made from d.
-// successors maps each coordinator that is a member to the one that is replacing it, or to "".
-func (d Directory) PlanRevision(replicaCount int, responses map[string]Response, successors map[string]string) (next Directory, isChanged bool) {
-	next = Directory{Revision: d.Revision + 1, ReplicaCount: replicaCount, Stores: slices.Clone(d.Stores)}
+// PlanRevision returns the directory that follows from an observation.
+func (d Directory) PlanRevision(observation Observation) (next Directory, isChanged bool) {
+	responses, successors := observation.Responses, observation.Successors
+	next = Directory{Revision: d.Revision + 1, ReplicaCount: observation.ReplicaCount, Stores: slices.Clone(d.Stores)}
 	for name := range responses {
 		if _, isFound := d.FindStore(name); !isFound {
 			next.Stores = append(next.Stores, Store{Name: name})
@@ -92,12 +103,15 @@ func (d Directory) PlanRevision(replicaCount int, responses map[string]Response,
 			store.Address, store.Replica, store.Instance = response.Address, response.Replica, response.Instance
 		}
 		store.IsUnavailable = !isAvailable(store.Name)
+		store.IsAbandoned = store.IsUnavailable && (store.IsAbandoned || observation.Abandoned[store.Name])
 		wasLeaving := store.IsLeaving
 		if successor, isMember := successors[store.Name]; store.IsCoordinator() {
 			store.IsLeaving = !isMember || isAvailable(successor)
 		}
-		isIncomplete := func(target Store) bool { return !d.IsComplete(responses[target.Name].Report) }
-		isReplicaComplete := len(targets[store.Replica]) > 0 && !slices.ContainsFunc(targets[store.Replica], isIncomplete)
+		isIncomplete := func(other Store) bool {
+			return other.Replica == store.Replica && !other.IsLeaving && !other.IsAbandoned && !d.IsComplete(responses[other.Name].Report)
+		}
+		isReplicaComplete := len(targets[store.Replica]) > 0 && !slices.ContainsFunc(d.Stores, isIncomplete)
 		store.IsDrained = wasLeaving && store.IsLeaving && (store.IsDrained || isReplicaComplete)
 	}
 	next.Stores = slices.DeleteFunc(next.Stores, func(store Store) bool {
@@ -105,7 +119,7 @@ func (d Directory) PlanRevision(replicaCount int, responses map[string]Response,
 		return store.IsDrained && !hasResponded && successors[store.Name] == ""
 	})
 	slices.SortFunc(next.Stores, func(left, right Store) int { return cmp.Compare(left.Name, right.Name) })
-	return next, replicaCount != d.ReplicaCount || !slices.Equal(next.Stores, d.Stores)
+	return next, next.ReplicaCount != d.ReplicaCount || !slices.Equal(next.Stores, d.Stores)
 }
 
 // CanRetire reports whether the cluster no longer needs the store with the given name.

@@ -223,7 +223,11 @@ func (s *storeSchedule) superviseStores() {
 			if replacement := membership.Replacement; replacement != nil {
 				successors[formatCoordinatorName(replacement.OldID)] = formatCoordinatorName(replacement.NewID)
 			}
-			if next, isChanged := state.directory.PlanRevision(len(s.peers), responses, successors); isChanged {
+			observation := placement.Observation{ReplicaCount: len(s.peers), Responses: responses, Abandoned: map[string]bool{}, Successors: successors}
+			for _, listed := range state.directory.Stores {
+				observation.Abandoned[listed.Name] = listed.IsUnavailable && s.random.IntN(3) == 0
+			}
+			if next, isChanged := state.directory.PlanRevision(observation); isChanged {
 				s.submitDirectory(leader, next)
 			}
 		})

@@ -1,0 +1,244 @@
+// Package stores is the coordinator's supervision of the stores: the leader keeps their directory current and sends their
+// assignments, and any replica reads their status.
+package stores
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/placement"
+	"sparsemerge/internal/format/protocol"
+)
+
+const (
+	// StepInterval is the period at which the caller calls SuperviseStores.
+	StepInterval       = 50 * time.Millisecond
+	assignmentInterval = 500 * time.Millisecond
+	// A store is unavailable once it has been silent for minimumSilence, and for silenceFactor times the duration of an
+	// exchange that two stores have needed within silenceMemory. So congestion, which delays all of them, moves no traffic.
+	minimumSilence = 2 * time.Second
+	silenceFactor  = 3
+	silenceMemory  = time.Minute
+	// exchangeTimeout also limits that silence.
+	exchangeTimeout = 15 * time.Second
+	// abandonmentDelay outlasts a restart. Short rounds expire meanwhile, so their payloads need no repair.
+	abandonmentDelay = 30 * time.Second
+)
+
+// Config connects a Supervisor to its replica.
+type Config struct {
+	ReplicaCount int
+	ReadState    func(visit func(*round.State))
+	// ListNodes returns the name of each coordinator and "" for each healthy aggregator, by address, and
+	// placement.Observation.Successors.
+	ListNodes func() (names, successors map[string]string)
+	// Exchange sends an assignment to the node with the given address and name, which may be this one.
+	Exchange        func(ctx context.Context, address, name string, assignment placement.Assignment) (placement.Response, error)
+	CommitDirectory func(context.Context, placement.Directory) error
+	Logger          *slog.Logger
+}
+
+// Supervisor runs one exchange at a time with each store, so that a silent one delays no other.
+type Supervisor struct {
+	config Config
+
+	mutex sync.Mutex
+	// contacts are by address. They are forgotten when the leadership ends.
+	contacts map[string]*contact
+	stepTime time.Time
+}
+
+type contact struct {
+	isExchanging bool
+	// The last exchange started at startTime, for revision. Since silenceStart, unless that is zero, none has succeeded.
+	startTime, silenceStart time.Time
+	revision                uint64
+	hasFailed, isSilent     bool
+	// response is that of the last successful exchange, after which the store knew its payloads of run before nextRound.
+	response  placement.Response
+	run       protocol.RunID
+	nextRound uint32
+	// longestDuration is that of the slowest recent successful exchange, which ended at longestTime.
+	longestDuration time.Duration
+	longestTime     time.Time
+	// unavailableTime is when the leader first saw the store unavailable, or zero.
+	unavailableTime time.Time
+}
+
+// NewSupervisor returns a supervisor that knows no store.
+func NewSupervisor(config Config) *Supervisor {
+	return &Supervisor{config: config, contacts: map[string]*contact{}}
+}
+
+// GetDirectory returns the directory of the local state.
+func (s *Supervisor) GetDirectory() (directory placement.Directory) {
+	s.config.ReadState(func(state *round.State) { directory = state.Stores })
+	return directory
+}
+
+// listAddresses returns the name of every store of directory and of every other node, which may be a new store, by address.
+func listAddresses(directory placement.Directory, nodes map[string]string) map[string]string {
+	for _, listed := range directory.Stores {
+		// A new node may have the address of a lost one.
+		if name := nodes[listed.Address]; name == "" || !protocol.IsCoordinatorName(name) && !listed.IsUnavailable {
+			nodes[listed.Address] = listed.Name
+		}
+	}
+	return nodes
+}
+
+// SuperviseStores starts the exchanges that are due, and commits the directory that follows from the finished ones.
+// The exchanges last until ctx ends.
+func (s *Supervisor) SuperviseStores(ctx context.Context, isLeader bool) error {
+	if !isLeader {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		clear(s.contacts)
+		return nil
+	}
+	nodes, successors := s.config.ListNodes()
+	directory := s.GetDirectory()
+	observation, isComplete := s.observeStores(ctx, directory, listAddresses(directory, nodes))
+	observation.ReplicaCount, observation.Successors = s.config.ReplicaCount, successors
+	next, isChanged := directory.PlanRevision(observation)
+	if !isComplete || !isChanged {
+		return nil
+	}
+	if err := s.config.CommitDirectory(ctx, next); err != nil {
+		return err
+	}
+	for _, current := range next.Stores {
+		if previous, _ := directory.FindStore(current.Name); previous != current {
+			s.config.Logger.Info("store changed", "store", current.Name, "is_new_process", previous.Instance != current.Instance,
+				"is_unavailable", current.IsUnavailable, "is_abandoned", current.IsAbandoned, "is_leaving", current.IsLeaving, "is_drained", current.IsDrained)
+		}
+	}
+	return nil
+}
+
+// observeStores also reports whether every available store has either answered this leader or been silent for too long.
+func (s *Supervisor) observeStores(ctx context.Context, directory placement.Directory, names map[string]string) (_ placement.Observation, isComplete bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	wasPaused := time.Since(s.stepTime) > minimumSilence/2
+	s.stepTime = time.Now()
+	for address, known := range s.contacts {
+		if _, isListed := names[address]; !isListed {
+			delete(s.contacts, address)
+		} else if wasPaused && !known.silenceStart.IsZero() { // A pause of this process says nothing about a store.
+			known.silenceStart = s.stepTime
+		}
+	}
+	s.startExchanges(ctx, directory.Revision, names)
+	observation := placement.Observation{Responses: map[string]placement.Response{}, Abandoned: map[string]bool{}}
+	silenceLimit, isComplete := s.getSilenceLimit(), true
+	for address, name := range names {
+		known := s.contacts[address]
+		listed, isListed := directory.FindStore(name)
+		known.isSilent = known.isSilent || !known.silenceStart.IsZero() && time.Since(known.silenceStart) > silenceLimit
+		switch response := known.response; {
+		case known.isSilent:
+		case response.Name == "":
+			isComplete = isComplete && (!isListed || listed.IsUnavailable)
+		case response.Name == name || !protocol.IsCoordinatorName(response.Name):
+			observation.Responses[response.Name] = response
+		}
+		if !listed.IsUnavailable {
+			known.unavailableTime = time.Time{}
+		} else if known.unavailableTime.IsZero() {
+			known.unavailableTime = time.Now()
+		}
+	}
+	for _, listed := range directory.Stores {
+		known := s.contacts[listed.Address]
+		observation.Abandoned[listed.Name] = listed.IsUnavailable && (names[listed.Address] != listed.Name || time.Since(known.unavailableTime) > abandonmentDelay)
+	}
+	return observation, isComplete
+}
+
+func (s *Supervisor) getSilenceLimit() time.Duration {
+	silences := []time.Duration{0, 0}
+	for _, known := range s.contacts {
+		if time.Since(known.longestTime) < silenceMemory {
+			silences = append(silences, known.longestDuration)
+		}
+	}
+	slices.Sort(silences)
+	return min(max(silenceFactor*silences[len(silences)-2], minimumSilence), exchangeTimeout)
+}
+
+// startExchanges requires s.mutex.
+func (s *Supervisor) startExchanges(ctx context.Context, revision uint64, names map[string]string) {
+	var dueAddresses []string
+	var leases []placement.RoundRange
+	for address := range names {
+		if s.contacts[address] == nil {
+			s.contacts[address] = new(contact)
+		}
+		known := s.contacts[address]
+		if leases = append(leases, known.response.Leases...); !known.isExchanging && (known.revision != revision || time.Since(known.startTime) >= assignmentInterval) {
+			dueAddresses = append(dueAddresses, address)
+		}
+	}
+	if len(dueAddresses) == 0 {
+		return
+	}
+	var common placement.Assignment
+	var nextRound uint32
+	payloads := map[uint32][]placement.Payload{} // by first round
+	getFirstRound := func(known *contact) uint32 {
+		if known.response.Revision == common.Directory.Revision && known.run == common.Run {
+			return known.nextRound
+		}
+		return 0
+	}
+	s.config.ReadState(func(state *round.State) {
+		common.Directory, common.Retention = state.Stores, append(state.GetRetention(), leases...)
+		if run := state.GetLastRun(); run != nil {
+			common.Run, nextRound = run.ID, run.GetVersion()+1
+			for _, address := range dueAddresses {
+				if firstRound := getFirstRound(s.contacts[address]); payloads[firstRound] == nil && names[address] != "" && !s.contacts[address].hasFailed {
+					payloads[firstRound] = run.ListPayloads(firstRound)
+				}
+			}
+		}
+	})
+	assigned := map[uint32]map[string][]placement.Payload{}
+	for firstRound, listed := range payloads {
+		assigned[firstRound] = common.Directory.AssignPayloads(listed)
+	}
+	for _, address := range dueAddresses {
+		known, name, assignment := s.contacts[address], names[address], placement.Assignment{}
+		firstRound := getFirstRound(known)
+		if _, isListed := common.Directory.FindStore(name); isListed && !known.hasFailed { // After a failure, it must first answer again.
+			assignment = common
+			assignment.Store, assignment.Payloads, assignment.IsIncremental = name, assigned[firstRound][name], firstRound > 0
+		}
+		if known.isExchanging, known.startTime, known.revision = true, time.Now(), common.Directory.Revision; known.silenceStart.IsZero() {
+			known.silenceStart = known.startTime
+		}
+		go s.runExchange(ctx, known, address, name, assignment, nextRound)
+	}
+}
+
+func (s *Supervisor) runExchange(ctx context.Context, known *contact, address, name string, assignment placement.Assignment, nextRound uint32) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	response, err := s.config.Exchange(ctx, address, name, assignment)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if known.isExchanging, known.hasFailed = false, err != nil; err != nil {
+		return
+	}
+	if duration := time.Since(known.startTime); duration > known.longestDuration || time.Since(known.longestTime) > silenceMemory {
+		known.longestDuration, known.longestTime = duration, time.Now()
+	}
+	known.response, known.silenceStart, known.isSilent = response, time.Time{}, false
+	if known.run, known.nextRound = assignment.Run, nextRound; assignment.Store == "" {
+		known.nextRound = 0
+	}
+}

@@ -1,0 +1,129 @@
+package stores
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/placement"
+)
+
+const storeCount = 4
+
+// testLeader supervises stores of one replica, whose names are their addresses.
+type testLeader struct {
+	*Supervisor
+	t     *testing.T
+	state *round.State
+
+	mutex sync.Mutex
+	// delays are those of the stores' responses. payloadCounts counts the payloads in their assignments.
+	delays        map[string]time.Duration
+	reports       map[string]placement.Report
+	payloadCounts map[string]int
+}
+
+func runLeader(t *testing.T, test func(*testLeader)) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &testLeader{t: t, state: round.NewState(), delays: map[string]time.Duration{}, reports: map[string]placement.Report{}, payloadCounts: map[string]int{}}
+		l.Supervisor = NewSupervisor(Config{
+			ReplicaCount: 1, ReadState: func(visit func(*round.State)) { visit(l.state) }, Exchange: l.exchange, Logger: slog.New(slog.DiscardHandler),
+			ListNodes: func() (names, _ map[string]string) {
+				names = map[string]string{}
+				for index := range storeCount {
+					names[fmt.Sprint("aggregator-", index)] = ""
+				}
+				return names, nil
+			},
+			CommitDirectory: func(_ context.Context, next placement.Directory) error {
+				require.Nil(t, l.state.ApplyCommand(&round.Command{SetStores: &round.SetStores{Directory: next}}).Refusal)
+				return nil
+			},
+		})
+		l.runFor(time.Second)
+		require.Len(t, l.state.Stores.Stores, storeCount)
+		test(l)
+	})
+}
+
+func (l *testLeader) exchange(ctx context.Context, address, _ string, assignment placement.Assignment) (placement.Response, error) {
+	l.mutex.Lock()
+	report, delay := l.reports[address], l.delays[address]
+	if own, isListed := assignment.Directory.FindStore(assignment.Store); isListed && own.Instance == report.Instance && !assignment.IsIncremental {
+		report.Revision = assignment.Directory.Revision
+	}
+	l.reports[address] = report
+	l.payloadCounts[address] += len(assignment.Payloads)
+	l.mutex.Unlock()
+	select {
+	case <-time.After(delay):
+		return placement.Response{Report: report, Name: address, Address: address, Replica: 1}, nil
+	case <-ctx.Done():
+		return placement.Response{}, ctx.Err()
+	}
+}
+
+func (l *testLeader) runFor(duration time.Duration) {
+	for range duration / StepInterval {
+		require.NoError(l.t, l.SuperviseStores(l.t.Context(), true))
+		time.Sleep(StepInterval)
+		synctest.Wait()
+	}
+}
+
+func TestSilentStoreIsUnavailableAfterSecondsAndAbandonedLater(t *testing.T) {
+	runLeader(t, func(l *testLeader) {
+		l.delays["aggregator-0"] = time.Hour
+		l.runFor(3 * time.Second)
+		require.True(t, l.state.Stores.Stores[0].IsUnavailable)
+		require.False(t, l.state.Stores.Stores[0].IsAbandoned)
+
+		l.reports["aggregator-1"] = placement.Report{Instance: "restarted"}
+		l.runFor(assignmentInterval + 2*StepInterval)
+		require.Equal(t, "restarted", l.state.Stores.Stores[1].Instance, "expected the silent store to delay no other")
+
+		l.runFor(abandonmentDelay)
+		require.True(t, l.state.Stores.Stores[0].IsAbandoned)
+		delete(l.delays, "aggregator-0")
+		l.runFor(exchangeTimeout + time.Second)
+		require.Equal(t, placement.Store{Name: "aggregator-0", Address: "aggregator-0", Replica: 1}, l.state.Stores.Stores[0])
+	})
+}
+
+func TestCongestionAndAPauseOfTheLeaderChangeNoStore(t *testing.T) {
+	runLeader(t, func(l *testLeader) {
+		revision := l.state.Stores.Revision
+		l.delays["aggregator-0"] = 1500 * time.Millisecond
+		l.runFor(time.Second)
+		l.mutex.Lock()
+		l.contacts["aggregator-0"].silenceStart, l.stepTime = time.Now().Add(-time.Minute), time.Now().Add(-time.Minute)
+		l.mutex.Unlock()
+		for delay := time.Second; delay < exchangeTimeout; delay *= 2 {
+			for name := range l.reports {
+				l.delays[name] = delay
+			}
+			l.runFor(2*delay + time.Second)
+		}
+		require.Equal(t, revision, l.state.Stores.Revision)
+	})
+}
+
+func TestStoreGetsTheRetainedPayloadsOncePerProcess(t *testing.T) {
+	runLeader(t, func(l *testLeader) {
+		retained := []round.RetainedUpdate{{Stores: []string{"aggregator-0"}}}
+		l.state.Runs = []*round.Run{{Manifests: make([]digest.Digest, 2), Retained: round.Retained{Payloads: map[uint32][]round.RetainedUpdate{1: retained}}}}
+		l.runFor(5 * time.Second)
+		require.Equal(t, map[string]int{"aggregator-0": 1, "aggregator-1": 0, "aggregator-2": 0, "aggregator-3": 0}, l.payloadCounts)
+		l.reports["aggregator-0"] = placement.Report{Instance: "restarted"}
+		l.runFor(5 * time.Second)
+		require.Equal(t, 2, l.payloadCounts["aggregator-0"])
+	})
+}
