@@ -36,7 +36,7 @@ func TestMemberOnASlowLinkTrainsBeforeThePreconditionerArrives(t *testing.T) {
 			expected := cluster.coordinateMap
 			if isHeadValid {
 				proxy.downloadAllowance.Add(int64(len(expected)) * 3 / 4)
-				expected = append(head, make([]byte, len(expected)-headSize)...)
+				expected = slices.Concat(head, make([]byte, len(expected)-headSize))
 			} else {
 				proxy.downloadAllowance.Store(unlimitedAllowance)
 			}
