@@ -22,7 +22,7 @@ const (
 	// The sample is an eighth of the largest recent blob, within these limits.
 	minimumSampleSize, maximumSampleSize = 64 << 10, 2 << 20
 
-	// The leader loses the time by which a step exceeds slowFactor times the follower's plus slowMargin.
+	// A share of a step exceeds slowFactor times the follower's duration plus slowMargin. The leader loses that share of the measurement's time.
 	slowFactor = 2
 	slowMargin = 100 * time.Millisecond
 	// initialTolerance is the lost time that ends a leadership. That doubles the tolerance, so a slowness that follows the
@@ -160,7 +160,8 @@ func (c *Core) judgeMeasurement() {
 		if duration == 0 {
 			duration = age
 		}
-		lostTime, totalDifference = max(lostTime, duration-slowFactor*followerDuration-slowMargin), totalDifference+duration-followerDuration
+		excessShare := 1 - float64(slowFactor*followerDuration+slowMargin)/float64(max(duration, 1))
+		lostTime, totalDifference = max(lostTime, time.Duration(excessShare*float64(max(age, duration)))), totalDifference+duration-followerDuration
 	}
 	if successor == raft.None || totalDifference < 0 {
 		lostTime = 0
