@@ -124,7 +124,7 @@ func (d *download) openFromCache() bool {
 			continue
 		}
 		startTime := time.Now()
-		body, err := d.client.sendRequest(d.ctx, address, cacheStallTimeout<<d.cacheAttemptCount+d.client.config.ExtraStallTime, message)
+		body, err := d.client.sendRequest(d.ctx, address, cacheStallTimeout<<d.cacheAttemptCount+d.client.getExtraStallTime(), message)
 		if d.cacheAttemptCount++; err == nil {
 			d.address, d.body, d.isFromCache = address, body, true
 			return true

@@ -70,6 +70,7 @@ type Client struct {
 	cache         cacheSelection
 	stores        storeSelection
 	speeds        *speedMonitor
+	silence       *silenceEstimate
 	searches      singleflight.Group
 	// excerptView is the last view that had an excerpt.
 	excerptView atomic.Pointer[protocol.View]
@@ -87,7 +88,7 @@ type Client struct {
 
 // NewClient returns a client that starts at a random coordinator. config.Coordinators must not be empty.
 func NewClient(config Config) *Client {
-	client := &Client{config: config, keys: &keyChainHolder{chain: config.Keys}, speeds: newSpeedMonitor()}
+	client := &Client{config: config, keys: &keyChainHolder{chain: config.Keys}, speeds: newSpeedMonitor(), silence: new(silenceEstimate)}
 	client.SetCoordinators(config.Coordinators)
 	return client
 }
@@ -120,7 +121,7 @@ func (c *Client) SelectReplica(address string, attemptLimit int) *Client {
 	config := c.config
 	config.Coordinators, config.AttemptLimit = []string{address}, attemptLimit
 	selected := NewClient(config)
-	selected.keys = c.keys
+	selected.keys, selected.silence = c.keys, c.silence
 	return selected
 }
 
@@ -131,7 +132,7 @@ func (c *Client) getAddress() string {
 }
 
 func (c *Client) getFirstStallTimeout() time.Duration {
-	return initialStallTimeout + c.config.ExtraStallTime
+	return initialStallTimeout + c.getExtraStallTime()
 }
 
 // reportFailure moves on to the coordinator that a search has found, or else to the next, unless a concurrent call already has.
@@ -153,7 +154,7 @@ func (c *Client) reportFailure(address string, err error) {
 // recordTransfer reports whether the client has left the server of path, because its transfers are a stall timeout behind.
 func (c *Client) recordTransfer(path transferPath, added transfer) (hasLeft bool) {
 	if caches := c.cache.listAddresses(); slices.Contains(caches, path.address) {
-		return c.speeds.addTransfer(path, added, cacheStallTimeout+c.config.ExtraStallTime) && c.hasFasterCache(path.address, caches)
+		return c.speeds.addTransfer(path, added, cacheStallTimeout+c.getExtraStallTime()) && c.hasFasterCache(path.address, caches)
 	}
 	if !c.speeds.addTransfer(path, added, c.getFirstStallTimeout()) {
 		return false

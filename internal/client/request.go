@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -69,8 +70,13 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 		}
 		cancel(cause)
 	}
-	timer := &stallTimer{timeout: stallTimeout, cancel: abort, getDownloadTime: func() *time.Time { return c.getDownloadTime(address) }}
-	timer.probeServer = func() bool { return c.probeServer(ctx, address) }
+	timer := &stallTimer{timeout: stallTimeout, cancel: abort, silence: c.silence, getDownloadTime: func() *time.Time { return c.getDownloadTime(address, message.isForCache) }}
+	timer.probeServer = func() bool {
+		if message.isForCache { // A lost store would answer no probe, and so keep its upload while downloads continue.
+			return c.probeServer(ctx, c.getAddress())
+		}
+		return c.probeServer(ctx, address)
+	}
 	if message.isDownload {
 		timer.getDownloadTime = func() *time.Time { return nil }
 	}
@@ -87,9 +93,17 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 	if stallTimeout > c.getFirstStallTimeout() && c.config.AttemptLimit == 0 && !message.isForCache {
 		go c.searchDuringSilence(searchContext, address, timer)
 	}
-	var connectionTime time.Time
+	var handshakeTime, connectionTime time.Time
 	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		TLSHandshakeStart: func() { timer.restartTimeout() },
+		TLSHandshakeStart: func() {
+			handshakeTime = time.Now()
+			timer.restartTimeout()
+		},
+		TLSHandshakeDone: func(_ tls.ConnectionState, err error) { // This is also called after the attempt has ended.
+			if err == nil {
+				c.silence.addSample(time.Since(handshakeTime))
+			}
+		},
 		GotConn: func(httptrace.GotConnInfo) {
 			connectionTime = time.Now()
 			hasConnection.Store(true)
@@ -102,7 +116,8 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 			if message.upload != nil {
 				message.upload.confirmOffset(header.Get(protocol.HeaderUploadOffset))
 			}
-			intervalSeconds, _ := strconv.ParseFloat(header.Get(protocol.HeaderHeartbeatSeconds), 64)                                              // An absent header means 0.
+			// An absent header means 0.
+			intervalSeconds, _ := strconv.ParseFloat(header.Get(protocol.HeaderHeartbeatSeconds), 64)
 			if timer.restartAfter(protocol.ConvertSeconds(min(max(intervalSeconds, 0), maximumStallTimeout.Seconds()))); message.contentSize > 0 { // Another server would need the whole upload, so it keeps its whole timeout once it has begun.
 				endSearch()
 			}
@@ -110,10 +125,15 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 		},
 	})
 	response, err := c.roundTrip(traced, address, message) //nolint:bodyclose // watchedBody closes it.
+	if err == nil && ctx.Err() != nil { // This may be the server's reaction to the cancellation.
+		_ = response.Body.Close()
+		err = context.Cause(ctx)
+	}
 	if err != nil {
 		cancel(nil)
 		return nil, err
 	}
+	timer.restartTimeout()
 	body := &watchedBody{ReadCloser: response.Body, timer: timer, onRead: onRead}
 	expectedStatus := http.StatusOK
 	if message.offset > 0 {
@@ -189,7 +209,9 @@ func (b *watchedBody) Read(buffer []byte) (int, error) {
 	defer b.timer.stopTimeout()
 	startTime := time.Now()
 	count, err := b.ReadCloser.Read(buffer)
-	b.byteCount.Add(int64(count))
+	if b.byteCount.Add(int64(count)); count > 0 {
+		b.timer.silence.addSample(time.Since(startTime))
+	}
 	if b.onRead(transfer{int64(count), time.Since(startTime)}) && err == nil {
 		b.timer.cancel(ErrSlowTransfer)
 	}

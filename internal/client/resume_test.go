@@ -55,11 +55,14 @@ func TestUpdateLargerThanAnyConnectionCarriesArrivesOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, unused.Close())
 	var sentBytes, receivedBytes atomic.Int64
+	receipt := createReceipt(t, update)
 	go func() {
 		_ = httpserver.ServeNode(t.Context(), unused.Addr().String(), credentials, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			received, _ := io.ReadAll(request.Body)
 			receivedBytes.Add(int64(len(received)))
-			_ = json.NewEncoder(writer).Encode(createReceipt(t, received))
+			if bytes.Equal(received, update) {
+				_ = json.NewEncoder(writer).Encode(receipt)
+			}
 		}), slog.New(slog.DiscardHandler))
 	}()
 	httpClient, _, err := client.NewMemberHTTP(clusterKey, credentials.AuthorityDigest, new(identity.RevocationList), client.TransportOptions{
@@ -101,5 +104,22 @@ func TestClientStaysWithABusyServerAndRetriesAfterItsDelayWithJitter(t *testing.
 		for interval := range intervals {
 			require.InDelta(t, 1.5*retryDelay.Seconds(), interval.Seconds(), 0.5*retryDelay.Seconds())
 		}
+	})
+}
+
+func TestTimeoutsFollowServersThatAreAllLate(t *testing.T) {
+	var requestCount atomic.Int32
+	replicas := func(int, *http.Request) (time.Duration, bool) {
+		requestCount.Add(1)
+		return 3 * time.Second, true
+	}
+	runSimulation(t, 3, replicas, func(ctx context.Context, t *testing.T, coordinators *client.Client) {
+		for index := range 23 {
+			if index == 3 {
+				requestCount.Store(0)
+			}
+			require.NoError(t, coordinators.ReportEvaluation(ctx, protocol.RunID{}, protocol.Evaluation{}))
+		}
+		require.EqualValues(t, 20, requestCount.Load(), "no request is repeated")
 	})
 }

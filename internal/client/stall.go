@@ -17,10 +17,11 @@ var errStalled = errors.New("the coordinator sent nothing within the stall timeo
 type stallTimer struct {
 	timeout time.Duration
 	cancel  context.CancelCauseFunc
+	silence *silenceEstimate
 	// getDownloadTime returns when another request of the client last received download bytes, or nil. A download fills
 	// the queue of a slow link and delays every other response, so the timeout counts from then, up to maximumStallTimeout.
 	getDownloadTime func() *time.Time
-	// probeServer reports whether the server answers on another connection. That answer passes through the same queue, so
+	// probeServer reports whether a coordinator answers on another connection. That answer passes through the same queue, so
 	// the download then does not explain the silence.
 	probeServer func() bool
 
@@ -39,6 +40,9 @@ func (t *stallTimer) restartTimeout() {
 func (t *stallTimer) restartAfter(silence time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if !t.startTime.IsZero() {
+		t.silence.addSample(max(time.Since(t.startTime), silence))
+	}
 	if t.startTime = time.Now().Add(silence); t.timer == nil {
 		t.timer = time.AfterFunc(silence+t.timeout, t.handleExpiry)
 	} else {
@@ -102,8 +106,8 @@ func (c *Client) probeServer(ctx context.Context, address string) bool {
 
 // getDownloadTime returns nil once the client has left the replica at address. Otherwise the downloads of the versions that
 // it gets from another replica would keep an upload waiting on a lost one for maximumStallTimeout.
-func (c *Client) getDownloadTime(address string) *time.Time {
-	if address != c.getAddress() {
+func (c *Client) getDownloadTime(address string, isForCache bool) *time.Time {
+	if !isForCache && address != c.getAddress() {
 		return nil
 	}
 	return c.downloadTime.Load()

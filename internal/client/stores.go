@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -82,8 +83,12 @@ func (c *Client) uploadToStores(ctx context.Context, message request, upload fun
 	message.isForCache = true
 	for range storePassCount {
 		c.stores.mutex.Lock()
-		stores := slices.DeleteFunc(slices.Clone(c.stores.stores), func(store *uploadStore) bool { return !store.isUsable || c.speeds.isSlow(store.address) })
+		stores := slices.DeleteFunc(slices.Clone(c.stores.stores), func(store *uploadStore) bool { return !store.isUsable })
 		c.stores.mutex.Unlock()
+		// A slow store goes last, but before the coordinators, whose links carry the consensus.
+		slices.SortStableFunc(stores, func(left, right *uploadStore) int {
+			return cmp.Compare(c.speeds.getSpeed(right.address), c.speeds.getSpeed(left.address))
+		})
 		for _, store := range stores {
 			err := upload(store.address, c.getFirstStallTimeout(), message)
 			if ctx.Err() != nil && !protocol.IsConclusive(err) {

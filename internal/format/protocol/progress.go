@@ -5,7 +5,7 @@ import "time"
 const (
 	// AdaptiveHeartbeat is the value of HeaderHeartbeat with which a client accepts HeaderHeartbeatSeconds.
 	AdaptiveHeartbeat = "2"
-	// HeaderHeartbeatSeconds, in a heartbeat of a busy server, is the time until the next one.
+	// HeaderHeartbeatSeconds is, in a heartbeat of a busy server, the time until the next one.
 	HeaderHeartbeatSeconds = "Sparsemerge-Heartbeat-Seconds"
 )
 

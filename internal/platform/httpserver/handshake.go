@@ -10,8 +10,8 @@ import (
 	"sparsemerge/internal/platform/wait"
 )
 
-// handshakeWaitTimeout exceeds the time after which a client tries another server.
-const handshakeWaitTimeout = 5 * time.Second
+// handshakeWaitTimeout is below headerTimeout. A client keeps a late connection for its next request.
+const handshakeWaitTimeout = 15 * time.Second
 
 var errHandshakeTimeout = errors.New("newer handshakes have used all the CPU time")
 

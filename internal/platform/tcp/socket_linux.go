@@ -11,10 +11,12 @@ import (
 const unsentByteLimit = 128 << 10
 
 // configureSocket selects BBR, whose throughput does not fall with random packet loss. The socket keeps the system's
-// default if the kernel lacks BBR, or net.ipv4.tcp_allowed_congestion_control omits it.
+// default if the kernel lacks BBR, or net.ipv4.tcp_allowed_congestion_control omits it. A connection with few packets in
+// flight, such as one that carries heartbeats, retransmits without exponential backoff.
 func configureSocket(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentByteLimit)
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 	})
 }

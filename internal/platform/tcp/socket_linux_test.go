@@ -4,6 +4,7 @@ import (
 	"net"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,7 +26,7 @@ func TestBothEndsOfAConnectionHaveTheSocketOptions(t *testing.T) {
 	require.NoError(t, err)
 	defer accepted.Close()
 	for _, connection := range []net.Conn{dialed, accepted} {
-		socket, err := connection.(*net.TCPConn).SyscallConn()
+		socket, err := connection.(syscall.Conn).SyscallConn()
 		require.NoError(t, err)
 		require.NoError(t, socket.Control(func(descriptor uintptr) {
 			algorithm, err := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)

@@ -14,15 +14,34 @@ const dialTimeout = 30 * time.Second
 
 // Listen returns a listener whose connections inherit its socket options.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
-	return (&net.ListenConfig{Control: configureSocket}).Listen(ctx, "tcp", address)
+	listener, err := (&net.ListenConfig{Control: configureSocket}).Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	enableCongestionMonitor()
+	return monitoredListener{listener}, nil
+}
+
+type monitoredListener struct{ net.Listener }
+
+func (l monitoredListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return monitorConnection(connection), nil
 }
 
 // Dial has the signature of net.Dialer.DialContext.
 func Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return NewDialer(nil).DialContext(ctx, network, address)
+	return DialFrom(ctx, nil, network, address)
 }
 
-// NewDialer returns a dialer whose connections start at localAddress, or at any address if that is nil.
-func NewDialer(localAddress net.Addr) *net.Dialer {
-	return &net.Dialer{Timeout: dialTimeout, LocalAddr: localAddress, Control: configureSocket}
+// DialFrom opens a connection that starts at localAddress, or at any address if that is nil.
+func DialFrom(ctx context.Context, localAddress net.Addr, network, address string) (net.Conn, error) {
+	connection, err := (&net.Dialer{Timeout: dialTimeout, LocalAddr: localAddress, Control: configureSocket}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return monitorConnection(connection), nil
 }

@@ -200,7 +200,7 @@ func (h *Host) GetByteCounts() (received, sent int64) {
 
 // Dial opens a connection of a member. It has the signature of net.Dialer.DialContext.
 func (h *Host) Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return tcp.NewDialer(&net.TCPAddr{IP: h.Address.AsSlice()}).DialContext(ctx, network, address)
+	return tcp.DialFrom(ctx, &net.TCPAddr{IP: h.Address.AsSlice()}, network, address)
 }
 
 // WrapCommand returns a command that runs binary in the namespace of a server or agent, without another process in between.

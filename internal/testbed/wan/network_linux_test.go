@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
@@ -100,7 +101,7 @@ func transferBytes(t testing.TB, size int, pairs ...[2]net.Conn) time.Duration {
 }
 
 func getSocketInformation(t testing.TB, connection net.Conn) (information *unix.TCPInfo) {
-	raw, err := connection.(*net.TCPConn).SyscallConn()
+	raw, err := connection.(syscall.Conn).SyscallConn()
 	require.NoError(t, err)
 	require.NoError(t, raw.Control(func(descriptor uintptr) {
 		information, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
