@@ -17,7 +17,22 @@ member would ask the same cache for ever. An aggregator's address must be in its
 With 200 members, 2M parameters, three coordinators and four aggregators on one machine, each aggregator served 290 to 292 of the 2,000
 downloads. Rounds took 7.2 s both before and after one aggregator was paused (one run).
 
-Whole versions for new members still come from the coordinators: they are cut from the newest weights, which no aggregator holds.
+## Filling from each other, and grants
+
+**Problem.** At 400 x 400M, 27 caches fetched 22 MB each from the coordinators, which is 1.6 s of their three links. Each response also waited for a call to a coordinator,
+and catch-up did not use the caches. The roofline of a fill is 22 MB at 1 Gbit/s plus two hops, about 0.3 s.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Topology | A chain has 27 hops, and one slow cache delays all after it. A tree halves its nodes' links. Both need an agreed order | A scatter: the chunks of 256 KiB belong to the caches in turn. Each link carries the blob once each way, and a slow cache delays 1/27 of it by 0.25 s |
+| A faulty cache | With only the blob's digest, it would corrupt every other cache | A coordinator sends the chunks' digests |
+| Memory | Whole blobs do not fit a bound: a checkpoint has 1.6 GB | Two LRU caches of chunks, so that a long download does not evict what other caches need |
+| Grants | A signed token needs a clock, a revocation list, and new clients | The cache remembers a coordinator's answer under its lease. Held heartbeats bring a revision that changes when any key becomes invalid, and the command waits for the caches' confirmation |
+| Coordinators | An equal share slows the leader although the caches suffice | Only the demand at `slowest_link_mbit` that exceeds the caches' links |
+| A member on a slow link | It found every cache slow and ended on a coordinator | It leaves a cache only for one that may be twice as fast |
+
+A member that rotates its key again and again makes the caches ask once per download again, as before.
+With four caches, a preview of 0.2 MB and a busy host, a fill took 0.10 s in the median and 0.38 s at the 90th percentile (one run). 27 caches with 22 MB are not measured.
 
 ## Generating the load
 

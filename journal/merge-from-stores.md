@@ -37,6 +37,24 @@ The screening then read them all again, one after the other.
 - **A wrong store.** If all partitions are confirmed and the total is still wrong, or a slice is malformed, the leader merges whole payloads that it compares with their digests, and publishes that.
   It cannot tell which store lied, so the aggregators that read from it are excluded.
 
+## Measurements
+
+One run each, with 40 members, 4M parameters, four aggregators, 80 ms between regions, and a host whose cores were all busy. The roofline of the merge is about 0.09 s there.
+
+| From the close to the encoded sums, at 1 Gbit/s | Rounds 3 to 8 |
+| --- | --- |
+| The screening shares the sessions' connections | 0.15 to 0.36 s |
+| It has its own | 0.13 to 0.17 s |
+
+A hedged request that is canceled closes its connection. The next session then began in slow start, which cost 0.2 s. A new leader's first two merges still pay that.
+
+| One aggregator, at 100 Mbit/s and in rounds of 2 to 3 s | Killed | Paused | Link at 1/20 | CPU at 1/10 |
+| --- | --- | --- | --- | --- |
+| Longest round over the healthy median | 1.06 | 2.51 | 2.13 | 1.51 |
+| Time added | 0.2 s | 3.0 s | 2.9 s | 1.6 s |
+
+The members' timeout for a cache and the leader's for a session add up. Neither shrinks with the round, so only rounds above 6 s stay within 1.5 (calculated).
+
 ## Screening
 
 The sample is 5% of an update at 40M, so reading only slices would still take 156 MB through the leader at 4,000 members. A sketch cannot replace it: two updates share about 800 of 500,000 indices,

@@ -61,7 +61,8 @@ func (p *Pool) measureTwice(ctx context.Context, addresses []string, request mer
 	for index, half := range halves {
 		group.Go(func() (err error) {
 			reports[index], err = client.FetchHedged(ctx, &p.measureHedger, half[:min(len(half), 2)], func(ctx context.Context, address string) (screening.Report, error) {
-				return merging.RequestMeasurements(ctx, p.config.Client, address, request)
+				// A canceled request closes its connection, so it must not take the one that the next merge needs at full speed.
+				return merging.RequestMeasurements(ctx, p.config.Worker.Client, address, request)
 			})
 			return err
 		})

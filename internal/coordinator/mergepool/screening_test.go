@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,12 +50,15 @@ func TestNoAggregatorCanChangeAMeasurement(t *testing.T) {
 			expected, err := cluster.pool.config.Worker.MeasureUpdates(t.Context(), request)
 			require.NoError(t, err)
 			require.Greater(t, expected.Measurements[2].ZScores[0], 5.0, "an update agrees with itself")
-			if !testCase.involvesLeader {
-				cluster.pool.config.Worker.Client = &http.Client{Transport: new(http.Transport)} // It trusts no store.
+			var hasLeaderRead atomic.Bool
+			cluster.pool.config.Worker.ListCoordinators = func() []string {
+				hasLeaderRead.Store(true)
+				return nil
 			}
 			actual, err := cluster.pool.MeasureUpdates(t.Context(), request)
 			require.NoError(t, err)
 			require.Equal(t, expected, actual)
+			require.False(t, hasLeaderRead.Load() && !testCase.involvesLeader)
 		})
 	}
 }
