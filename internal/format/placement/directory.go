@@ -5,6 +5,7 @@ package placement
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"sparsemerge/internal/format/digest"
@@ -117,10 +118,15 @@ func (d Directory) ListTargets() Targets {
 	return targets
 }
 
-// rotateStores returns stores in the order in which a member's update tries them. Consecutive members start at consecutive stores.
-func rotateStores(stores []Store, member uint32) []Store {
-	start := int(member) % max(1, len(stores))
-	return slices.Concat(stores[start:], stores[:start])
+func rotateSlice[T any](elements []T, start int) []T {
+	start %= max(1, len(elements))
+	return slices.Concat(elements[start:], elements[:start])
+}
+
+// getStoreIndex selects a member's store in every replica. Members with the same one upload to different replicas, so
+// all stores of a replica receive equally many uploads and copies.
+func (d Directory) getStoreIndex(member uint32) int {
+	return int(member) / max(1, d.ReplicaCount)
 }
 
 // ListCandidates returns, for each replica, the stores to try for an update of member that the store origin receives.
@@ -137,26 +143,21 @@ func (d Directory) ListCandidates(origin string, member uint32) Targets {
 	for replica, stores := range targets {
 		index := slices.IndexFunc(stores, func(store Store) bool { return store.Name == origin })
 		if index < 0 {
-			index = int(member)
+			index = d.getStoreIndex(member)
 		}
-		targets[replica] = rotateStores(stores, uint32(index))
+		targets[replica] = rotateSlice(stores, index)
 	}
 	return targets
 }
 
-// ListUploadAddresses returns the aggregators to which member should upload: its own and, if there is one, another of
-// another replica.
+// ListUploadAddresses returns the aggregators, of two replicas if possible, to which member should upload.
 func (d Directory) ListUploadAddresses(member uint32) (addresses []string) {
-	stores := slices.DeleteFunc(slices.Clone(d.Stores), func(store Store) bool { return store.IsCoordinator() || !store.isActive() })
-	if stores = rotateStores(stores, member); len(stores) == 0 {
-		return nil
+	targets := d.ListTargets()
+	maps.DeleteFunc(targets, func(_ uint64, stores []Store) bool { return stores[0].IsCoordinator() })
+	for _, replica := range rotateSlice(slices.Sorted(maps.Keys(targets)), int(member)) {
+		addresses = append(addresses, targets[replica][d.getStoreIndex(member)%len(targets[replica])].Address)
 	}
-	first, storeCount := stores[0], uint32(len(stores))
-	others := slices.DeleteFunc(stores, func(store Store) bool { return store.Replica == first.Replica })
-	if len(others) == 0 {
-		return []string{first.Address}
-	}
-	return []string{first.Address, rotateStores(others, member/storeCount)[0].Address}
+	return addresses[:min(len(addresses), 2)]
 }
 
 // ListAssignedStores returns the one store of each replica that must have the payload: the one that the payload names
@@ -193,7 +194,7 @@ func (d Directory) ListSources(payload Payload, reader string) []Store {
 		}
 		return rank
 	}
-	sources := rotateStores(d.Stores, uint32(binary.LittleEndian.Uint16(payload.Digest[:])))
+	sources := rotateSlice(d.Stores, int(binary.LittleEndian.Uint16(payload.Digest[:])))
 	slices.SortStableFunc(sources, func(left, right Store) int { return getRank(left) - getRank(right) })
 	return sources
 }

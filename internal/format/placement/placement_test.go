@@ -65,13 +65,18 @@ func TestCoordinatorWithStoresTakesPayloadsOnlyIfAMajorityNeedsIt(t *testing.T) 
 }
 
 func TestUploadsAndCopiesAreSpreadEvenly(t *testing.T) {
-	const memberCount = 4000
-	for _, directory := range []Directory{newDirectory(9, 9, 9), newDirectory(9, 9, 9).markUnavailable("aggregator-2-4"), newDirectory(2, 4, 6)} {
-		copyCounts, targets := map[string]int{}, directory.ListTargets()
+	const memberCount = 400
+	interleaved := newDirectory(3, 3, 3) // A local cluster numbers its stores in this way.
+	for index := range 9 {
+		interleaved.Stores[index].Replica = uint64(index%3 + 1)
+	}
+	for _, directory := range []Directory{newDirectory(9, 9, 9), newDirectory(9, 9, 9).markUnavailable("aggregator-2-4"), newDirectory(2, 4, 6), interleaved} {
+		copyCounts, uploadCounts, targets := map[string]int{}, map[string]int{}, directory.ListTargets()
 		for member := range uint32(memberCount) {
 			addresses := directory.ListUploadAddresses(member)
 			first, _ := directory.FindStore(addresses[0])
 			second, _ := directory.FindStore(addresses[1])
+			uploadCounts[first.Name]++
 			require.NotEqual(t, first.Replica, second.Replica)
 			candidates := directory.ListCandidates(first.Name, member)
 			require.Equal(t, first, candidates[first.Replica][0])
@@ -81,7 +86,8 @@ func TestUploadsAndCopiesAreSpreadEvenly(t *testing.T) {
 		}
 		for _, stores := range targets {
 			for _, store := range stores {
-				require.InEpsilon(t, memberCount/len(stores), copyCounts[store.Name], 0.05, store.Name)
+				require.InDelta(t, memberCount/len(stores), copyCounts[store.Name], 3, store.Name)
+				require.InDelta(t, memberCount/3/len(stores), uploadCounts[store.Name], 2, store.Name)
 			}
 		}
 	}
