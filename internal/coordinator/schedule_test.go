@@ -108,7 +108,7 @@ func TestAMemberThatIsSlowerThanTheSettingsIsReported(t *testing.T) {
 	f := startScheduledRun(t, 3, 50*time.Millisecond)
 	f.startPolling(f.members[2], protocol.ReadinessReady)
 	f.startMembers(f.members[:2], 0)
-	f.waitForView(f.members[2], func(view client.View) bool { return view.Member.ExpiredReservations >= protocol.LateMemberThreshold })
+	f.waitForView(f.members[2], func(view client.View) bool { return view.Member.TimeoutCount >= protocol.LateMemberThreshold })
 	status, err := f.cluster.Operator.Client.GetStatus(f.getContext())
 	require.NoError(t, err)
 	report := health.NewReport(health.Observation{Status: status, HasQuorum: true, Time: time.Now()})

@@ -40,7 +40,7 @@ func (a *agent) hasCaughtUp(run *runState, view *timedView) bool {
 // leaves the member too far behind, or leaves too little of a round for the upload.
 func (a *agent) recordDownload(byteCount int64, duration time.Duration) {
 	view, bytesPerSecond, requiredMbit := a.view.Load(), float64(byteCount)/duration.Seconds(), 0.0
-	switch round, expiredCount := view.Round, view.Member.ExpiredReservations; {
+	switch round, timeoutCount := view.Round, view.Member.TimeoutCount; {
 	case round == nil:
 	case !a.hasCaughtUp(&a.state.Load().Run, view):
 		if duration < minimumMeasurementTime {
@@ -51,13 +51,13 @@ func (a *agent) recordDownload(byteCount int64, duration time.Duration) {
 			a.reportError(fmt.Errorf("this member is too far behind to train, and its link carries %.2g Mbit/s; ask the operator to lower slowest_link_mbit to %g",
 				bytesPerSecond/bytesPerMegabit, requiredMbit))
 		}
-	case expiredCount >= protocol.LateMemberThreshold:
+	case timeoutCount >= protocol.LateMemberThreshold:
 		remedy := "use a faster machine, or ask the operator to raise training_seconds"
 		if transferSeconds := (duration + a.planner.GetLeadTime(view.View)).Seconds(); transferSeconds > round.RoundSeconds {
 			requiredMbit = computeRequiredMbit(min(bytesPerSecond, (float64(byteCount)+float64(round.Plan.ByteLimit))/transferSeconds))
 			remedy = fmt.Sprintf("use a faster link, or ask the operator to lower slowest_link_mbit to %g", requiredMbit)
 		}
-		a.logger.Warn("this member's updates arrive too late to be saved; "+remedy, "expired_reservations", expiredCount)
+		a.logger.Warn("this member's updates arrive too late to be saved; "+remedy, "expired_reservations", timeoutCount)
 	}
 	a.cluster.SetRequiredLink(requiredMbit)
 }

@@ -36,7 +36,7 @@ func (a *agent) isUpdateUseful(current *state, view *timedView) bool {
 	}
 	// In a blocking round, only a timeout tells a step that outlasts the round from a quorum that ends it early.
 	if !schedule.IsPipelined(view.Round) {
-		return mode != ModeLockstep && run.getOpenTask() != nil && view.Member.ExpiredReservations > 0
+		return mode != ModeLockstep && run.getOpenTask() != nil && view.Member.TimeoutCount > 0
 	}
 	return mode != ModeLockstep && (run.isDeltaUnsent() || view.Version > run.LastSavedRound || a.isUpdateExpected(run, view))
 }

@@ -45,14 +45,14 @@ func TestWaitingTrainerGetsItsTaskBeforeAnUpdateIsTaken(t *testing.T) {
 func TestPrivateRoundGetsAnUpdateWithoutADeltaOnlyDuringAStepThatFollowsATimeout(t *testing.T) {
 	for _, test := range []struct {
 		epsilon             float64
-		expiredCount        int
+		timeoutCount        int
 		hasTask, isExpected bool
 	}{{0, 0, false, true}, {8, 0, false, false}, {8, 0, true, false}, {8, 1, false, false}, {8, 1, true, true}} {
 		view := &timedView{View: client.View{
 			View:  protocol.View{Version: 5, RoundOpen: true, RunState: protocol.RunRunning},
 			Round: &protocol.Descriptor{Round: 6, Overlap: true},
 		}}
-		view.Member.Weight, view.Member.ExpiredReservations, view.Round.Privacy.Epsilon = 1, test.expiredCount, test.epsilon
+		view.Member.Weight, view.Member.TimeoutCount, view.Round.Privacy.Epsilon = 1, test.timeoutCount, test.epsilon
 		held := &heldVersion{Number: 5}
 		current := &state{Run: runState{Version: held, Residual: new(storedResidual), Account: outbox.Account{AcceptedSequence: 1}}}
 		if test.hasTask {

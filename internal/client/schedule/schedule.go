@@ -151,10 +151,10 @@ func (p *Planner) PlanTraining(view client.View, viewAge time.Duration) time.Dur
 // computeBackoff returns the share of the training time to give up. It doubles with each timeout, so a member whose delays
 // the medians do not predict is still saved within a few rounds.
 func computeBackoff(view client.View) float64 {
-	if view.Member.ExpiredReservations == 0 || view.Round.LocalSteps > 0 {
+	if view.Member.TimeoutCount == 0 || view.Round.LocalSteps > 0 {
 		return 0
 	}
-	return min(1, math.Ldexp(initialBackoff, view.Member.ExpiredReservations-1))
+	return min(1, math.Ldexp(initialBackoff, view.Member.TimeoutCount-1))
 }
 
 // IsPipelined reports whether members train during the transfers of round. A private round is planned from its task.

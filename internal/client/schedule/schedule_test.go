@@ -71,7 +71,7 @@ func TestFirstUploadIsPlannedForTheSlowestLink(t *testing.T) {
 func TestMemberSubmitsEarlierAfterEachTimeout(t *testing.T) {
 	for timeoutCount, expected := range []float64{60, 52.5, 45, 30, 0, 0} {
 		view := createView(byteLimit)
-		view.Member.ExpiredReservations = timeoutCount
+		view.Member.TimeoutCount = timeoutCount
 		require.InDelta(t, expected, new(Planner).PlanTraining(view, 0).Seconds(), 1e-6)
 	}
 }

@@ -44,7 +44,7 @@ func isOutOfContact(member protocol.MemberStatus) bool {
 }
 
 func isTooLate(member protocol.MemberStatus) bool {
-	missesTurns := member.ExpiredReservations >= protocol.LateMemberThreshold && !isRefusedInsteadOfLate(member)
+	missesTurns := member.TimeoutCount >= protocol.LateMemberThreshold && !isRefusedInsteadOfLate(member)
 	return member.State == protocol.MemberActive && !member.Withdrawn && (missesTurns || (member.RequiredLinkMbit > 0 && !isOutOfContact(member)))
 }
 
@@ -56,7 +56,7 @@ func isRefusedInsteadOfLate(member protocol.MemberStatus) bool {
 			count += refusals.Count
 		}
 	}
-	return count >= uint64(member.ExpiredReservations)
+	return count >= uint64(member.TimeoutCount)
 }
 
 func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
@@ -78,7 +78,7 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 	case member.Weight > 0 && member.Readiness == protocol.ReadinessIdle:
 		notes = append(notes, "not training")
 	case isTooLate(member):
-		notes = append(notes, fmt.Sprintf("too late in its last %d turns", member.ExpiredReservations))
+		notes = append(notes, fmt.Sprintf("too late in its last %d turns", member.TimeoutCount))
 	}
 	if member.EnrolsSuspended {
 		notes = append(notes, "suspended once it joins")

@@ -9,7 +9,7 @@ import (
 )
 
 func TestRefusedMemberIsNotReportedAsLate(t *testing.T) {
-	member := protocol.MemberStatus{State: protocol.MemberActive, LastContactSeconds: new(0.0), ExpiredReservations: protocol.LateMemberThreshold}
+	member := protocol.MemberStatus{State: protocol.MemberActive, LastContactSeconds: new(0.0), TimeoutCount: protocol.LateMemberThreshold}
 	member.Refusals = map[protocol.Code]protocol.MemberRefusals{protocol.CodeBadSignature: {Count: 7, LastRound: 7}}
 	createReport := func() Report {
 		return NewReport(Observation{HasQuorum: true, Status: protocol.Status{Members: []protocol.MemberStatus{member}}})

@@ -61,13 +61,13 @@ func TestTheRoundLengthAndTheTimeoutFollowTheMeasuredLeadTimes(t *testing.T) {
 }
 
 func TestTheServersTimeIsPartOfAPipelinedRoundWhileAnUploadStillFits(t *testing.T) {
-	for sinceClose, expectedTarget := range map[time.Duration]time.Duration{0: 13200, 2000: 13200, 11_000: 14_000} {
+	for sinceClose, expectedTarget := range map[time.Duration]float64{0: 13.2, 2 * time.Second: 13.2, 11 * time.Second: 14} {
 		c := newConsortium(t, 10)
 		c.openRound()
 		c.submitUpdates(c.listRoster(), 0)
 		published := c.run.SimulatePublication(c.preparePublication(0).Publish)
-		next := policy.PlanRound(c.state, published, sinceClose*time.Millisecond, digest.Digest{}, func(recipe.Settings, recipe.State, recipe.RoundInput) protocol.Plan { return testPlan })
-		require.Equal(t, expectedTarget*time.Millisecond, next.Target)
+		next := policy.PlanRound(c.state, published, sinceClose, digest.Digest{}, func(recipe.Settings, recipe.State, recipe.RoundInput) protocol.Plan { return testPlan })
+		require.InDelta(t, expectedTarget, next.Target.Seconds(), 1e-6)
 	}
 }
 

@@ -47,7 +47,7 @@ func (s *State) GetStatus(elapsed time.Duration) protocol.Status {
 			memberStatus.Weight = run.Round.Roster[member.ID]
 		}
 		if !participant.IsAbsent {
-			memberStatus.ExpiredReservations = participant.TimeoutCount
+			memberStatus.TimeoutCount = participant.TimeoutCount
 			memberStatus.IsPresent = memberStatus.Weight > 0 && member.HasConnected
 		}
 		if member.State == protocol.MemberInvited {

@@ -52,7 +52,7 @@ func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View,
 	view.SlowestLinkMbit = run.Settings.SlowestLinkMbit
 	participant := run.Participants[view.Member.ID]
 	view.Member.LastSavedRound, view.Member.Withdrawn = participant.LastSavedRound, participant.IsWithdrawn && !participant.IsDeclining
-	view.Member.ExpiredReservations = participant.TimeoutCount
+	view.Member.TimeoutCount = participant.TimeoutCount
 	if view.Member.Declining, view.Member.Away = participant.IsDeclining, participant.IsAway; view.Member.Declining {
 		view.Tag += fmt.Sprintf(".declining.%t", participant.IsAway)
 	} else if participant.IsWithdrawn {

@@ -127,11 +127,11 @@ type MemberView struct {
 	Away bool `json:"away,omitzero"`
 	// StateMark is the mark that RouteStateMark stored last. It is nil until every coordinator has that route.
 	StateMark *StateMark `json:"state_mark,omitempty"`
-	// ExpiredReservations counts the rounds since the member's last saved update in which it had priority, and was too late.
-	ExpiredReservations int `json:"expired_reservations,omitzero"`
+	// TimeoutCount counts the rounds since the member's last saved update in which it had priority, and was too late.
+	TimeoutCount int `json:"expired_reservations,omitzero"`
 }
 
-// LateMemberThreshold is the value of ExpiredReservations from which a member and the operator are warned.
+// LateMemberThreshold is the value of TimeoutCount from which a member and the operator are warned.
 const LateMemberThreshold = 5
 
 // Readiness is the value of ParameterReadiness. A member that reports it keeps a view request open at all times.

@@ -57,7 +57,7 @@ type RunSettings struct {
 	Rounds int `json:"rounds" toml:"rounds"`
 	// DurationSeconds, unless 0, replaces Rounds by the total time of those rounds.
 	DurationSeconds float64 `json:"duration_seconds,omitzero" toml:"duration_seconds"`
-	// PlannedClock counts each round at its planned length, and keeps reservations until shortly before the deadline. The
+	// PlannedClock counts each round at its planned length, and puts its timeout shortly before the deadline. The
 	// run is then independent of the machines' speed. It is off because the run can last far longer than its duration, and
 	// one member can delay every round. Turn it on if the members are simulated; see journal/round-length.md.
 	PlannedClock bool `json:"planned_clock,omitzero" toml:"planned_clock"`

@@ -132,8 +132,8 @@ type MemberStatus struct {
 	// LongestMissedStreak is the largest number of consecutive rounds that the member missed.
 	LongestMissedStreak int `json:"longest_missed_streak"`
 	StateLossCount      int `json:"state_loss_count"`
-	// ExpiredReservations is MemberView.ExpiredReservations while the member is ready to train, and otherwise 0.
-	ExpiredReservations int `json:"expired_reservations,omitzero"`
+	// TimeoutCount is MemberView.TimeoutCount while the member is ready to train, and otherwise 0.
+	TimeoutCount int `json:"expired_reservations,omitzero"`
 	// RequiredLinkMbit is the slowest_link_mbit that would admit the member, if its agent reports that its link is too slow.
 	RequiredLinkMbit float64 `json:"required_link_mbit,omitzero"`
 	// Readiness is what the member's agent reports now. It is ReadinessIdle also if the member is out of contact.
