@@ -40,10 +40,6 @@ func startCatchUp(t *testing.T, slowestLinkMbit float64) *catchUpFixture {
 	return f
 }
 
-func (f *catchUpFixture) getStatus() member.Status {
-	return f.returning.waitForStatus("the agent answers", func(member.Status) bool { return true })
-}
-
 // advanceRun publishes roundCount versions. It leaves the cluster time for each keyframe, which real rounds do.
 func (f *catchUpFixture) advanceRun(roundCount int) (version uint32, differenceBytes int64) {
 	for range roundCount {

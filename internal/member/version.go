@@ -24,7 +24,7 @@ func (a *agent) needsExactVersion(view *timedView) bool {
 func (a *agent) synchronizeVersion(ctx context.Context, source model.PreviewSource, view *timedView) error {
 	run, isExact := &a.state.Load().Run, a.needsExactVersion(view)
 	held := run.Version
-	if held != nil && held.Number == view.Version && held == a.verifiedVersion.Load() && !(isExact && held.IsPreview) && !a.isCheckpointDue(run, held) {
+	if held != nil && held.Number == view.Version && held == a.verifiedVersion.Load() && (!isExact || !held.IsPreview) && !a.isCheckpointDue(run, held) {
 		return nil
 	}
 	defer a.download.Store(nil)
@@ -43,7 +43,7 @@ func (a *agent) synchronizeVersion(ctx context.Context, source model.PreviewSour
 	if next.IsPreview {
 		message = "preview verified"
 	}
-	a.logger.Info(message, "version", next.Number, "bytes", receivedBytes, "seconds", time.Since(startTime).Seconds()) //nolint:sloglint // Both are constants.
+	a.logger.Info(message, "version", next.Number, "bytes", receivedBytes, "seconds", time.Since(startTime).Seconds())
 	if change == nil {
 		transferTime = time.Since(startTime)
 	}
