@@ -9,7 +9,7 @@ Details that no operator or client needs. [Architecture](../docs/architecture.md
 | The leader fails | The followers [campaign](../docs/performance.md#elections) 0.25 s apart, in the order of their IDs |
 | A replica hears no majority, or the leader does not hear it, for 1 s | It fails requests at once, so that clients move on; transfers with it are aborted |
 | A disk is full | The replica acknowledges nothing, reports `DiskError`, hands over the leadership and retries |
-| The leader's disk is 4 times slower than a follower's, or a write takes 1.5 s | It hands over the leadership |
+| The leader is much slower than a follower | It [hands over the leadership](slow-servers.md) |
 | A log record is damaged | The log ends before it, which makes it an old disk. Damage to the first record stops the start-up |
 | The only copy of an uncommitted entry's blob is corrupt | The leader steps down, and the next one replaces the entry |
 | Many members connect at once | One TLS handshake runs per core, so heartbeats are not delayed |

@@ -82,8 +82,8 @@ type Client struct {
 	mutex        sync.Mutex
 	coordinators []string
 	// current differs from initial after a failure. viewCount counts the views since the last failure.
-	initial, current string
-	viewCount        int
+	initial, current       string
+	viewCount, returnCount int
 }
 
 // NewClient returns a client that starts at a random coordinator. config.Coordinators must not be empty.

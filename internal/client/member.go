@@ -13,8 +13,9 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-// viewsPerReplicaProbe is about two rounds.
-const viewsPerReplicaProbe = 4
+// viewsPerReplicaProbe is about two rounds. It doubles, up to maximumReturnCount times, with each return that does not last,
+// because a replica that lags after each publication answers in between.
+const viewsPerReplicaProbe, maximumReturnCount = 4, 6
 
 // EnrolMember binds the client's TLS key to the invitation with the given token.
 func (c *Client) EnrolMember(ctx context.Context, token string) (protocol.Enrolment, error) {
@@ -58,12 +59,16 @@ func (c *Client) PollView(ctx context.Context, tag string, readiness protocol.Re
 func (c *Client) restoreInitialReplica(ctx context.Context, readiness protocol.Readiness) {
 	c.mutex.Lock()
 	c.viewCount++
-	address, isDue := c.initial, c.current != c.initial && c.viewCount%viewsPerReplicaProbe == 0
+	isIntervalOver := c.viewCount%(viewsPerReplicaProbe<<c.returnCount) == 0
+	if isIntervalOver && c.current == c.initial {
+		c.returnCount, c.viewCount = max(0, c.returnCount-1), 0
+	}
+	address, isDue := c.initial, isIntervalOver && c.current != c.initial
 	c.mutex.Unlock()
 	if isDue && !c.speeds.isSlow(address) && c.callReplica(ctx, address, initialStallTimeout, c.newViewRequest("", readiness), func([]byte) error { return nil }) == nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.current = c.initial
+		c.current, c.returnCount, c.viewCount = c.initial, min(c.returnCount+1, maximumReturnCount), 0
 	}
 }
 

@@ -125,7 +125,7 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 		},
 	})
 	response, err := c.roundTrip(traced, address, message) //nolint:bodyclose // watchedBody closes it.
-	if err == nil && ctx.Err() != nil { // This may be the server's reaction to the cancellation.
+	if err == nil && ctx.Err() != nil {                    // This may be the server's reaction to the cancellation.
 		_ = response.Body.Close()
 		err = context.Cause(ctx)
 	}

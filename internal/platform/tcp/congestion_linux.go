@@ -69,7 +69,14 @@ type monitoredConnection struct {
 }
 
 func monitorConnection(connection net.Conn) net.Conn {
-	return &monitoredConnection{TCPConn: connection.(*net.TCPConn)}
+	monitored, algorithm := &monitoredConnection{TCPConn: connection.(*net.TCPConn)}, ""
+	monitored.controlSocket(func(descriptor int) {
+		algorithm, _ = unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+	})
+	if algorithm != "bbr" { // The system's default reacts to loss by itself.
+		return connection
+	}
+	return monitored
 }
 
 func (c *monitoredConnection) Write(content []byte) (int, error) {

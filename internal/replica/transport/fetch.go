@@ -168,7 +168,7 @@ func (t *Transport) sendContent(writer http.ResponseWriter, request *http.Reques
 	}
 	writer.Header().Set(sizeHeader, strconv.FormatInt(size, 10))
 	writer.Header().Set("Content-Length", strconv.FormatInt(length, 10))
-	if _, err := io.Copy(responseStream{t.lifetime, writer}, io.NewSectionReader(content, offset, length)); err != nil {
+	if _, err := io.Copy(writer, io.NewSectionReader(content, offset, length)); err != nil {
 		t.config.Logger.Debug("sending a blob failed", "error", err)
 	}
 }

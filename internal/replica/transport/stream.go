@@ -83,7 +83,7 @@ func (t *Transport) serveStream(writer http.ResponseWriter, request *http.Reques
 }
 
 func (t *Transport) writeStream(ctx context.Context, writer http.ResponseWriter, messages <-chan consensus.Message) error {
-	encoder, controller := gob.NewEncoder(responseStream{t.lifetime, writer}), http.NewResponseController(writer)
+	encoder, controller := gob.NewEncoder(writer), http.NewResponseController(writer)
 	keepalive := time.NewTimer(0)
 	defer keepalive.Stop()
 	for {
@@ -117,7 +117,7 @@ func (t *Transport) runStreamReaders(source *peer) {
 		}
 		err := readers.Wait()
 		t.config.Logger.Debug("incoming streams ended", "peer", source.id, "error", err)
-		if errors.Is(err, wait.ErrNoProgress) {
+		if errors.Is(err, wait.ErrNoProgress) && wasConnected.Load() { // Otherwise this would cancel a slow handshake.
 			t.config.Client.CloseIdleConnections() // whatever broke this connection silently has broken those too
 		}
 		if wasConnected.Load() {

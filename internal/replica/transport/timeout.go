@@ -16,15 +16,6 @@ const transferStallTimeout = 30 * time.Second
 
 const heartbeatInterval = time.Second
 
-// extendDeadline gives the next read or write of a served request transferStallTimeout, in place of the
-// server's limit for the whole request.
-func extendDeadline(ctx context.Context, setDeadline func(time.Time) error) error {
-	if err := setDeadline(time.Now().Add(transferStallTimeout)); err != nil {
-		return err
-	}
-	return ctx.Err() // after setDeadline, which may have undone interruptOnCancel
-}
-
 // interruptOnCancel makes a handler's blocked reads and writes fail when ctx ends.
 // The handler must call stop before it returns.
 func interruptOnCancel(ctx context.Context, writer http.ResponseWriter) (stop func()) {
@@ -47,26 +38,11 @@ func startHeartbeats(writer http.ResponseWriter) (stop func()) {
 	var sender sync.WaitGroup
 	sender.Go(func() {
 		for wait.SleepForDuration(ctx, heartbeatInterval) {
-			if extendDeadline(ctx, http.NewResponseController(writer).SetWriteDeadline) == nil {
-				writer.WriteHeader(http.StatusProcessing)
-			}
+			writer.WriteHeader(http.StatusProcessing)
 		}
 	})
 	return func() {
 		cancel()
 		sender.Wait()
 	}
-}
-
-// responseStream writes a response of any duration.
-type responseStream struct {
-	lifetime context.Context
-	writer   http.ResponseWriter
-}
-
-func (s responseStream) Write(content []byte) (int, error) {
-	if err := extendDeadline(s.lifetime, http.NewResponseController(s.writer).SetWriteDeadline); err != nil {
-		return 0, err
-	}
-	return s.writer.Write(content)
 }
