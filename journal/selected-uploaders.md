@@ -49,6 +49,8 @@ The grace time existed because the plan knew no latency. Members now report thei
 | A fixed floor of 2 s | not built: one silent member would slow every short round |
 | **Reports, of which a minority's count up to 3 s or twice the median** | chosen |
 
+With priority in every round, one silent member made each round of 0.1 s last its timeout of over 1 s, so after five timeouts it has priority only in every third.
+
 A client that reports nothing gets 1 s. If most members are such clients and are later than both that and the plan, the quorum is first come, first saved; the grace time used to cover that case.
 
 **A wrong guess:** that a selected member should always send from its residual, because the round counts on it. In rounds shorter than the lead time the agent then sent before the trainer had its task,

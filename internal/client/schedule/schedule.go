@@ -41,6 +41,8 @@ const (
 type Planner struct {
 	mutex                                                              sync.Mutex
 	submissionSeconds, secondsPerByte, roundTripSeconds, commitSeconds window
+	// backoffCount is the number of planned views in which the member's TimeoutCount rose above lastTimeoutCount.
+	backoffCount, lastTimeoutCount int
 	// slowestLinkMbit is that of the last upload's view.
 	slowestLinkMbit      float64
 	allowsSmallerUpdates bool
@@ -132,7 +134,7 @@ func (p *Planner) GetLeadTime(view client.View) time.Duration {
 
 // PlanUpload returns the time until an update must be taken from the residual even without a delta, or at most 0.
 func (p *Planner) PlanUpload(view client.View, viewAge time.Duration) time.Duration {
-	margin := (deltaWaitFraction - computeBackoff(view)) * view.Round.TrainingSeconds
+	margin := (deltaWaitFraction - p.computeBackoff(view)) * view.Round.TrainingSeconds
 	return protocol.ConvertSeconds(view.TargetSeconds+margin) - viewAge - p.GetLeadTime(view)
 }
 
@@ -143,18 +145,25 @@ func (p *Planner) PlanTraining(view client.View, viewAge time.Duration) time.Dur
 	if untilTarget := protocol.ConvertSeconds(view.TargetSeconds) - viewAge; untilTarget > 0 || (view.TargetSeconds > 0 && IsPipelined(view.Round)) {
 		budget = max(untilTarget-leadTime, protocol.ConvertSeconds(minimumTrainingFraction*view.Round.TrainingSeconds))
 	}
-	budget = time.Duration(float64(budget) * (1 - computeBackoff(view)))
+	budget = time.Duration(float64(budget) * (1 - p.computeBackoff(view)))
 	untilDeadline := max(protocol.ConvertSeconds(view.RemainingSeconds)-viewAge, time.Millisecond)
 	return min(budget, max(untilDeadline*9/10-leadTime, untilDeadline/2))
 }
 
 // computeBackoff returns the share of the training time to give up. It doubles with each timeout, so a member whose delays
 // the medians do not predict is still saved within a few rounds.
-func computeBackoff(view client.View) float64 {
-	if view.Member.TimeoutCount == 0 || view.Round.LocalSteps > 0 {
+// The timeouts of an outage count as one.
+func (p *Planner) computeBackoff(view client.View) float64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if view.Member.TimeoutCount > p.lastTimeoutCount {
+		p.backoffCount++
+	}
+	p.lastTimeoutCount, p.backoffCount = view.Member.TimeoutCount, min(p.backoffCount, view.Member.TimeoutCount)
+	if p.backoffCount == 0 || view.Round.LocalSteps > 0 {
 		return 0
 	}
-	return min(1, math.Ldexp(initialBackoff, view.Member.TimeoutCount-1))
+	return min(1, math.Ldexp(initialBackoff, p.backoffCount-1))
 }
 
 // IsPipelined reports whether members train during the transfers of round. A private round is planned from its task.

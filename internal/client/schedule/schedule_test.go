@@ -69,10 +69,14 @@ func TestFirstUploadIsPlannedForTheSlowestLink(t *testing.T) {
 }
 
 func TestMemberSubmitsEarlierAfterEachTimeout(t *testing.T) {
-	for timeoutCount, expected := range []float64{60, 52.5, 45, 30, 0, 0} {
-		view := createView(byteLimit)
-		view.Member.TimeoutCount = timeoutCount
-		require.InDelta(t, expected, new(Planner).PlanTraining(view, 0).Seconds(), 1e-6)
+	var planner Planner
+	view := createView(byteLimit)
+	for _, step := range []struct {
+		timeoutCount    int
+		expectedSeconds float64
+	}{{0, 60}, {1, 52.5}, {1, 52.5}, {2, 45}, {3, 30}, {4, 0}, {0, 60}, {16, 52.5}} {
+		view.Member.TimeoutCount = step.timeoutCount
+		require.InDelta(t, step.expectedSeconds, planner.PlanTraining(view, 0).Seconds(), 1e-6)
 	}
 }
 

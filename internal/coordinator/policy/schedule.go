@@ -17,6 +17,8 @@ const (
 	sparePercent = 5
 	// No spare replaces a member that is saved less often than lowestSharePercent of the average.
 	lowestSharePercent = 85
+	// A late member has priority in one of lateMemberPeriod rounds, and so still three times in ten.
+	lateMemberPeriod = 3
 	// timeoutPercent is the timeout of the selected members, in percent of the round's length.
 	timeoutPercent = 110
 	// latestTimeoutPercent of the deadline leaves the rest to the uploads of substitutes.
@@ -59,7 +61,7 @@ func scheduleRound(run *round.Run, next *round.Round) {
 // A member that has missed a timeout since its last save does not count. It takes all in round 1 and after an empty round,
 // whose successor needs every member's statistics.
 func selectUploaders(run *round.Run, next *round.Round) round.Uploaders {
-	quorumCount, version := next.Descriptor.QuorumCount, run.GetVersion()
+	quorumCount := next.Descriptor.QuorumCount
 	uploaders := round.Uploaders{SpareCount: (quorumCount*sparePercent + 50) / 100}
 	selectedCount := quorumCount + uploaders.SpareCount + run.CountExtraUploaders()
 	if run.LastPublication == nil || run.LastPublication.SavedCount == 0 {
@@ -67,7 +69,7 @@ func selectUploaders(run *round.Run, next *round.Round) round.Uploaders {
 	}
 	behindCount, overdueCount := 0, 0
 	for index, entry := range listQueue(run, next) {
-		if entry.lastSavedRound < version && behindCount < quorumCount+uploaders.SpareCount {
+		if needsPriority(run, run.Participants[entry.member]) && behindCount < quorumCount+uploaders.SpareCount {
 			uploaders.Behind.AddMember(entry.member)
 			if behindCount++; overdueCount < quorumCount && isOverdue(run, run.Participants[entry.member]) {
 				uploaders.Overdue.AddMember(entry.member)
@@ -81,6 +83,12 @@ func selectUploaders(run *round.Run, next *round.Round) round.Uploaders {
 		}
 	}
 	return uploaders
+}
+
+// needsPriority is true for a member that missed the last round. One that keeps missing its timeouts would delay every round.
+func needsPriority(run *round.Run, participant round.Participant) bool {
+	isLate := participant.TimeoutCount >= protocol.LateMemberThreshold
+	return participant.LastSavedRound < run.GetVersion() && (!isLate || participant.LastTurnRound+lateMemberPeriod <= run.GetVersion()+1)
 }
 
 // isOverdue reports whether a member that missed the last round must not miss the next. Without the test of its share, the

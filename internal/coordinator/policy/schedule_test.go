@@ -141,8 +141,26 @@ func TestASilentMemberDelaysOnlyAPunctualQuorumAndByAtMostATenth(t *testing.T) {
 		c := newConsortium(t, 10)
 		c.openRound()
 		c.closeRoundWithSilentMember(quorumShare)
-		for range 6 {
-			require.InDelta(t, expected, c.closeRoundWithSilentMember(quorumShare), 0.025)
+		for index := range 12 {
+			if share := c.closeRoundWithSilentMember(quorumShare); index < protocol.LateMemberThreshold || index%3 == 1 {
+				require.InDelta(t, expected, share, 0.025, "round %d", index+2)
+			} else {
+				require.InDelta(t, quorumShare, share, 0.025, "round %d", index+2)
+			}
 		}
+	}
+}
+
+func TestALateMemberThatRecoversIsSavedWithinThreeRounds(t *testing.T) {
+	for silentRoundCount := range 12 {
+		c := newConsortium(t, 10)
+		c.openRound()
+		for range silentRoundCount {
+			c.closeRoundWithSilentMember(1)
+		}
+		for range 3 {
+			c.trainRound(time.Second) // Member 10 uploads last.
+		}
+		require.Positive(t, c.run.Participants[10].SavedCount, "after %d rounds", silentRoundCount)
 	}
 }
