@@ -39,7 +39,7 @@ var (
 
 // testCluster has stores on loopback. The test is their coordinator.
 type testCluster struct {
-	*testing.T
+	testing.TB
 	authority *identity.Authority
 	stores    []*testStore
 	directory placement.Directory
@@ -53,11 +53,10 @@ type testStore struct {
 }
 
 // startCluster starts one store for each of replicas, with the names aggregator-0, aggregator-1 and so on.
-func startCluster(t *testing.T, replicas ...uint64) *testCluster {
-	t.Parallel()
+func startCluster(t testing.TB, replicas ...uint64) *testCluster {
 	authority, err := identity.CreateAuthority(t.TempDir())
 	require.NoError(t, err)
-	c := &testCluster{T: t, authority: authority, directory: placement.Directory{ReplicaCount: int(slices.Max(replicas))}}
+	c := &testCluster{TB: t, authority: authority, directory: placement.Directory{ReplicaCount: int(slices.Max(replicas))}}
 	for index, replica := range replicas {
 		c.stores = append(c.stores, c.startStore(fmt.Sprint("aggregator-", index), replica, t.TempDir()))
 	}
