@@ -90,17 +90,23 @@ func (c *testCluster) startStore(name string, replica uint64, dataDirectory stri
 	return started
 }
 
-// registerStores sends the next revision, in which the stores with the given names are unavailable.
-func (c *testCluster) registerStores(unavailableNames ...string) {
+// registerStores sends the next revision.
+func (c *testCluster) registerStores() {
 	c.directory.Revision, c.directory.Stores = c.directory.Revision+1, nil
 	for _, store := range c.stores {
 		credentials := store.config.Credentials
 		c.directory.Stores = append(c.directory.Stores, placement.Store{
 			Name: credentials.Name, Address: store.server.Listener.Addr().String(), Replica: credentials.GetReplica(), Instance: store.instance,
-			IsUnavailable: slices.Contains(unavailableNames, credentials.Name),
 		})
 	}
 	c.sendAssignments(1)
+}
+
+func (c *testCluster) markUnavailableAtFirstStore(index int) {
+	directory := c.directory
+	directory.Revision, directory.Stores = directory.Revision+1, slices.Clone(directory.Stores)
+	directory.Stores[index].IsUnavailable = true
+	c.stores[0].ApplyAssignment(placement.Assignment{Store: "aggregator-0", Directory: directory})
 }
 
 func (c *testCluster) sendAssignments(firstRound uint32, payloads ...placement.Payload) {

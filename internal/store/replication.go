@@ -86,10 +86,17 @@ func (r *replication) copyToStore(target placement.Store) (placement.Confirmatio
 	ctx, cancel := context.WithCancelCause(r.ctx)
 	defer cancel(nil)
 	reader := &spoolReader{ctx: ctx, spool: r.spool}
-	if target.Name == r.store.config.Credentials.Name {
-		return placement.Confirmation{Store: target.Name, Instance: r.store.instance}, r.store.writePayload(reader, r.spool.size)
-	}
 	go func() { cancel(r.waitForFailure(ctx, target, reader)) }()
+	if target.Name == r.store.config.Credentials.Name {
+		result := make(chan error, 1)
+		go func() { result <- r.store.writePayload(reader, r.spool.size) }() // A hung disk cannot be interrupted.
+		select {
+		case err := <-result:
+			return placement.Confirmation{Store: target.Name, Instance: r.store.instance}, err
+		case <-ctx.Done():
+			return placement.Confirmation{}, context.Cause(ctx)
+		}
+	}
 	response, peer, err := r.store.callStore(ctx, target.Address, routeAddPayload.GetMethod(), routeAddPayload.FormatPath(),
 		reader, r.spool.size+int64(len(digest.Digest{})))
 	if err != nil {

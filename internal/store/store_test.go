@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -15,6 +17,7 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/durable"
 )
 
 func TestUploadReachesEveryReplicaWhileItArrives(t *testing.T) {
@@ -89,10 +92,7 @@ func TestCopyMovesToAnotherStoreOfAReplicaThatTheMajorityNeeds(t *testing.T) {
 	c.stores[2].isHung.Store(true)
 	go func() {
 		assert.Eventually(t, func() bool { return len(c.stores[0].files.ListBlobs()) > 0 }, waitTimeout, pollInterval)
-		directory := c.directory
-		directory.Revision, directory.Stores = 2, append([]placement.Store(nil), directory.Stores...)
-		directory.Stores[2].IsUnavailable = true
-		c.stores[0].ApplyAssignment(placement.Assignment{Store: "aggregator-0", Directory: directory})
+		c.markUnavailableAtFirstStore(2)
 	}()
 	payload, _ := c.saveUpdate(1, 0)
 	require.Equal(t, []string{"aggregator-0", "aggregator-3"}, payload.Stores)
@@ -180,4 +180,22 @@ func TestOnlyStoresExchangePayloadsAndOnlyCoordinatorsAssignThem(t *testing.T) {
 	require.ErrorContains(t, err, http.StatusText(http.StatusForbidden))
 	_, err = c.stores[1].ReadPayload(t.Context(), c.directory, payload)
 	require.NoError(t, err)
+}
+
+func TestCopyLeavesTheReceiversOwnHungDisk(t *testing.T) {
+	c := startCluster(t, 1, 1, 2, 3)
+	c.stores[3].server.Close()
+	markUnavailable := sync.OnceFunc(func() { c.markUnavailableAtFirstStore(0) })
+	resumed := make(chan struct{})
+	durable.SyncObserver = func(path string) {
+		if strings.HasPrefix(path, c.stores[0].config.DataDirectory) {
+			markUnavailable()
+			<-resumed
+		}
+	}
+	payload, _ := c.saveUpdate(1, 0)
+	require.ElementsMatch(t, []string{"aggregator-1", "aggregator-2"}, payload.Stores)
+	close(resumed)
+	c.waitUntil(func() bool { return c.countCopies(payload.Digest) == 3 })
+	durable.SyncObserver = nil
 }
