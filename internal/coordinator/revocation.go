@@ -66,7 +66,11 @@ func (c *coordinator) revokeRetiredReplicas(ctx context.Context) error {
 		}
 	})
 	for _, id := range c.listUnrevokedIDs(c.node.GetStatus().RetiredIDs) {
-		due[identity.FormatNodeName(identity.RoleCoordinator, id)] = identity.PermanentCutoff
+		// With one replica, the learner of a cancelled replacement has the only copy of its payloads until it is drained.
+		name, directory := identity.FormatNodeName(identity.RoleCoordinator, id), c.stores.GetDirectory()
+		if listed, _ := directory.FindStore(name); directory.ReplicaCount > 1 || directory.CanRetire(name) || listed.IsUnavailable {
+			due[name] = identity.PermanentCutoff
+		}
 	}
 	if len(due) == 0 {
 		return nil

@@ -54,9 +54,13 @@ func runStoreSchedule(seed uint64, voterCount int, mutated mutation) (*simulator
 			s.killStore, s.cutPowerOfStores, s.isolateStore, s.damageStore, s.damageStore, s.damageStore, s.damageReplica, s.addNewStore, s.removeStore,
 		})
 		s.checkConvergence()
-		s.runFor(10 * time.Second)
-		if len(s.damageTimes) > 0 || s.savedCount == 0 {
-			s.reportViolation(false, "%d updates were saved, and these replicas are not refilled: %v", s.savedCount, s.damageTimes)
+		previousCount := s.savedCount
+		for range 20 {
+			s.uploadUpdate()
+		}
+		s.runFor(12 * time.Second)
+		if len(s.damageTimes) > 0 || s.savedCount == previousCount {
+			s.reportViolation(false, "%d updates were saved after the faults, and these replicas are not refilled: %v", s.savedCount-previousCount, s.damageTimes)
 		}
 		s.checkPayloads(voterCount)
 		s.checkStoresSettled()

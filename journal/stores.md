@@ -1,0 +1,84 @@
+# Payloads on stores, outside the log
+
+**Problem.** Every payload went to every coordinator. At 400 x 400M a round saves 3.8 GB, which takes 30 s into one link of 1 Gbit/s,
+however many aggregators there are. The goal is 10 s on 30 machines.
+
+## Roofline
+
+With 27 stores of 125 MB/s, per round of 400 x 400M:
+
+| Traffic | In, GB | Out, GB |
+| --- | --- | --- |
+| Uploads and two copies | 11.4 | 7.6 |
+| Slices for the merge | 3.8 | 3.8 |
+| Previews | 0.6 | 9.6 |
+| Seconds | 4.7 | 6.2 |
+
+Separate machines for storing, merging and serving would each use one direction of their link, and need 11.4 + 3.8 + 9.6 GB in 10 s: 20 machines
+without any slack, and none of them idle while another kind is busy. So the store is a part of the aggregator.
+4,000 x 40M has the same bytes in ten times as many updates, and 100 x 1B has 2.4 GB.
+
+## Designs
+
+Round trips are those between regions, from an upload's last byte to its receipt. The copies stream while the upload arrives in all of them.
+
+| | A: a replica appends once its store confirms | B: confirmations before the proposal | C: the log carries payloads unless a replica has stores |
+| --- | --- | --- | --- |
+| Round trips in the leader's region; elsewhere | 1; 2 | 2; 3 | As A or B |
+| A slow copy delays | Every later entry of that replica, and so its views | That update, if the majority needs it | |
+| The leader's own replica | Needed for every update | Not needed | |
+| A lost store | Blocks its replica's log until it is detected and its payloads are fetched | Delays only the members that upload to it | |
+| The stores of a lost coordinator | Unused | Used | |
+| Payloads are deleted | Two snapshots later, so snapshots follow the payload bytes | With their round | |
+| Code | The consensus is unchanged | Fencing and draining; the push of blobs goes | Two paths |
+
+**B** costs 80 ms more in a round of 7 to 10 s. In A, one slow store in each of two replicas stops all commits, and with 27 busy stores that is the normal state.
+Only B was built, so A's column is an argument and not a measurement.
+
+## The invariants
+
+- **"A replica appends an entry only after its blobs are fsynced"** still holds for deltas, manifests, checkpoints and the payloads of a restored backup or an earlier release.
+  For other payloads it becomes: an entry is *proposed* only after a majority of the replicas has fsynced the payload, and saves the update only if those processes are still registered.
+  The majority of the entry and that of the payload may differ. Each outlives any minority, which is all that the promise needs.
+- **"An old or empty disk neither votes nor answers until it has caught up"** still holds for the log. A coordinator now votes before its replica's payloads are refilled.
+  No decision rests on a store's silence or on its lack of a payload, so an incomplete store may take new ones. It counts for `cluster wait`, a removal and a replacement only once it is complete.
+
+Two rules close the gaps that B opens. *Fencing:* a store confirms, loses its disk, restarts and is refilled, and only then does the entry commit.
+So each process is registered in the log, the refill starts from that state, and earlier confirmations are void.
+*Draining:* a store leaves, and a replaced coordinator retires, only once its replica has its payloads. SIMULATION
+
+A file is deleted when its *round* has expired. A grace period would bound the time from a confirmation to its commit, and a list of digests would have to be current.
+An outdated retention only keeps more, so the leader's messages need no order.
+
+## Placement
+
+The entry records the stores. A function of the digest needs no state, but moves payloads whenever a store is added, and hashing 240 payloads over 9 stores overloads one by about 30%.
+
+**A wrong guess:** that the member's id could select its upload store modulo all stores, and its copies' stores modulo those of a replica. The two are correlated.
+With three stores per replica, one of each got no copy at all: 9 to 11 MB fsynced per round against 22 to 25. The unit test had numbered its stores differently.
+
+## Congestion
+
+The first supervisor marked a store unavailable after 2 s, and the others fetched its payloads at once. With 80 members, 16M parameters, 9 stores and saturated links of 25 Mbit/s:
+
+| Supervisor | Changes of a store in three rounds | Between versions | Uploaded but not saved |
+| --- | --- | --- | --- |
+| Fixed timeout, immediate repair, lagging copies cancelled after 10 s | 114 | 34.8 s | 64% |
+| The timeout follows the second slowest store, repair after 30 s, lagging copies limited by count | 31 | 19.7 s | 34% |
+
+These are single runs on an overloaded machine, and the three changes were not measured apart. An earlier run of the first row took 25.8 s. Both had elections.
+
+## Blobs between coordinators
+
+Entries now refer to a few large blobs. The push queues, their batches and the coordination of a push with a fetch were replaced by an offer, after which the peer reads
+eight ranges at a time; one connection carries 253 Mbit/s at 80 ms. A publication costs one more round trip. The gain for large deltas is calculated, not measured.
+
+## CPU time
+
+`BenchmarkUpload` takes 12.8 ms for an update of 0.38 MB on three stores, on a busy machine: validation 5.5, creating three files 1.4, five SHA-256 passes 1.0, and the rest sockets, TLS and the scheduler.
+The local copy's hash is redundant, and worth 0.7 ms at 1.3 MB. It stays because all copies then take one path.
+
+## The checksum's key
+
+A store that validates must compute the keyed checksum, and the same machine merges. A key that the mergers lack would need a second validation elsewhere (14 ms per update at 40M),
+or one set of sums per replica, which triples their traffic to the leader. Neither would stop a store from admitting an invalid update, so stores are trusted, and their certificates say so.
