@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
@@ -22,7 +23,8 @@ type apiCall struct {
 	request  *http.Request
 	peer     identity.Peer
 	// member is the id of the authenticated member, or 0.
-	member uint32
+	member      uint32
+	barrierTime time.Duration
 }
 
 func (a *apiCall) writeJSON(status int, value any) {

@@ -17,8 +17,13 @@ import (
 	"sparsemerge/internal/platform/wait"
 )
 
-// excerptTimeout keeps a slow disk from delaying views.
-const excerptTimeout = 50 * time.Millisecond
+const (
+	// excerptTimeout keeps a slow disk from delaying views.
+	excerptTimeout = 50 * time.Millisecond
+	// After a barrier longer than slowBarrierTime, a view has no excerpt. A member cannot tell that a view is late, but it
+	// leaves a replica whose manifests are.
+	slowBarrierTime = 250 * time.Millisecond
+)
 
 // refuseRestoredRun refuses a member's request whose path names a restored run. The backup may predate versions and
 // receipts that the member has seen.
@@ -117,7 +122,7 @@ func (c *coordinator) signExcerpt(stored manifests.Stored, member uint32) (proto
 
 // encodeNewestExcerpt returns View.Excerpt, or nil if no round has just opened, or it would delay the view.
 func (c *coordinator) encodeNewestExcerpt(call *apiCall, view protocol.View) []byte {
-	if call.member == 0 || !view.RoundOpen || view.Version == 0 {
+	if call.member == 0 || !view.RoundOpen || view.Version == 0 || call.barrierTime > slowBarrierTime {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(call.request.Context(), excerptTimeout)

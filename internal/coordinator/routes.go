@@ -161,9 +161,11 @@ func (c *coordinator) authorizeAndServe(call *apiCall, rule access, serve handle
 	needsRoster := call.peer.Role == identity.RoleMember && !rule.allowsUnenrolled
 	// A replica that is cut off or catching up answers no member, and only a current roster may refuse a member.
 	if !rule.skipsBarrier || (needsRoster && !c.isConnected.Load()) || (needsRoster && c.authenticateMember(call) != nil) {
+		start := time.Now()
 		if err := c.waitForBarrier(ctx); err != nil {
 			return nil, err
 		}
+		call.barrierTime = time.Since(start)
 		if c.Credentials.IdentifyPeer(call.request.TLS).Role == identity.RoleNone { // The barrier has applied a revocation.
 			return nil, errInvalidCertificate
 		}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -153,6 +154,12 @@ func FuzzDifference(f *testing.F) {
 
 var benchmarkParameterCount = flag.Int("parameters", 40_000_000, "parameter count of BenchmarkPreview")
 
+func getCPUSeconds(b *testing.B) float64 {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e9
+}
+
 // BenchmarkPreview measures the work of the leader, a follower and a member on one round with a partition period of 4.
 func BenchmarkPreview(b *testing.B) {
 	p, err := codec.NewPartitioning(*benchmarkParameterCount)
@@ -182,9 +189,11 @@ func BenchmarkPreview(b *testing.B) {
 		}},
 	} {
 		b.Run(step.name, func(b *testing.B) {
+			startSeconds := getCPUSeconds(b)
 			for b.Loop() {
 				require.NoError(b, step.run())
 			}
+			b.ReportMetric((getCPUSeconds(b)-startSeconds)/float64(b.N), "cpu-s/op")
 		})
 	}
 }
