@@ -100,7 +100,7 @@ func newMemberListCommand() *cobra.Command {
 		}
 		members := health.AnnotateMembers(status.Members, time.Now())
 		return printResult(command, members, func(output io.Writer) {
-			fmt.Fprintln(output, "ID\tNAME\tSTATE\tCONTRACTS\tROUNDS SAVED\tLOSS GAIN\tREFUSED\tLAST CONTACT\tNOTE")
+			fmt.Fprintln(output, "ID\tNAME\tSTATE\tCONTRACTS\tLOSS GAIN\tROUNDS SAVED\tREFUSED\tLAST CONTACT\tNOTE")
 			for _, member := range members {
 				lastContact, lossGain := "-", "-"
 				if member.LossGain != nil {
@@ -109,8 +109,8 @@ func newMemberListCommand() *cobra.Command {
 				if member.LastContactSeconds != nil {
 					lastContact = formatSeconds(*member.LastContactSeconds) + " ago"
 				}
-				fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d of %d\t%s\t%d\t%s\t%s\n", member.ID, member.Name, member.DisplayState,
-					formatCount(member.ContractCount), member.SavedCount, member.EligibleCount, lossGain, member.CountRefusals(), lastContact, escapeText(member.Note))
+				fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%d of %d\t%d\t%s\t%s\n", member.ID, member.Name, member.DisplayState,
+					formatCount(member.ContractCount), lossGain, member.SavedCount, member.EligibleCount, member.CountRefusals(), lastContact, escapeText(member.Note))
 			}
 		})
 	})
