@@ -200,6 +200,8 @@ func TestEveryCoordinatorGetsTheSigningKeyButNoBackupDoes(t *testing.T) {
 	for _, node := range c.cluster.Coordinators {
 		node.KillProcess()
 		require.NoError(t, os.Remove(getSigningKeyPath(node, epoch.Key)))
+	}
+	for _, node := range c.cluster.Coordinators { // An earlier start would let it get the key from a peer.
 		require.NoError(t, node.StartProcess())
 	}
 	c.expectError(3, "cluster rotate-key", "cluster", "wait", "--timeout", "5s")

@@ -38,7 +38,10 @@ type listenerKey struct{}
 func newListener(ctx context.Context, inner net.Listener, descriptorLimit int) (*listener, error) {
 	memberQueue, memberError := wait.NewYieldQueue(ctx)
 	handshakeQueue, handshakeError := wait.NewYieldQueue(ctx)
-	return &listener{Listener: inner, memberQueue: memberQueue, handshakeQueue: handshakeQueue, connectionLimit: descriptorLimit / 3 * 2}, errors.Join(memberError, handshakeError)
+	return &listener{
+		Listener: inner, newHandshakes: handshakeStack{waiterLimit: descriptorLimit / 8},
+		memberQueue: memberQueue, handshakeQueue: handshakeQueue, connectionLimit: descriptorLimit / 3 * 2,
+	}, errors.Join(memberError, handshakeError)
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -64,7 +67,7 @@ func IsShortOfConnections(ctx context.Context) bool {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.openCount-l.idleConnections.Len() > l.connectionLimit/2
+	return l.openCount-l.idleConnections.Len() > l.connectionLimit*3/4
 }
 
 type connection struct {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"runtime"
 	"testing"
@@ -22,7 +23,7 @@ import (
 func TestNewestHandshakeIsServedFirstAndOldOnesExpire(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
-		stack, results := &handshakeStack{activeCount: 1}, make(chan string, 4)
+		stack, results := &handshakeStack{activeCount: handshakesPerCore, waiterLimit: 4}, make(chan string, 4)
 		openQueue := make(chan struct{})
 		close(openQueue)
 		for index := range cap(results) {
@@ -32,12 +33,22 @@ func TestNewestHandshakeIsServedFirstAndOldOnesExpire(t *testing.T) {
 		stack.passTurn(1)
 		synctest.Wait()
 		require.Equal(t, []string{"0 false", "3 true", "2 true", "1 true"}, []string{<-results, <-results, <-results, <-results})
-		require.Zero(t, stack.activeCount)
+		require.Equal(t, handshakesPerCore-1, stack.activeCount)
+	})
+}
+
+func TestOldestHandshakeIsDroppedAboveTheLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stack, startTime := &handshakeStack{activeCount: math.MaxInt, waiterLimit: 1}, time.Now()
+		time.AfterFunc(time.Second, func() { _ = stack.waitForTurn(nil) })
+		require.ErrorIs(t, stack.waitForTurn(nil), errHandshakeTimeout)
+		require.Equal(t, time.Second, time.Since(startTime))
+		time.Sleep(2 * handshakeWaitTimeout)
 	})
 }
 
 func TestMembersLeaveConnectionsToNodesAndToEachOther(t *testing.T) {
-	const connectionLimit = 4
+	const connectionLimit = 6
 	directory := t.TempDir()
 	authority, err := identity.CreateAuthority(t.TempDir())
 	require.NoError(t, err)
