@@ -71,3 +71,32 @@ SmolLM2-360M with rank 66, one run each, with the test loss on only four sequenc
 | --- | --- | --- |
 | 5 honest, with the map, 31 versions | 2.224 to 2.180, falling at each of three evaluations | Training share 0.80 to 0.85 in 5 minutes, with the first probes and evaluations |
 | 4 with one sign flipper, without a map, 21 versions | 2.224 to **2.650** | All members and one coordinator were killed and restarted. The run delivered version 4. The cause of the rise was not isolated |
+
+## Rounds of 4 to 7 seconds
+
+**Problem.** At 5 s a round, 5% is 250 ms. The trainer's thread checked every contract file before each delta, processed the adapter tensor by tensor, and could
+spend 0.2 s on the evaluation of every version.
+
+| Change | Gain |
+| --- | --- |
+| The check of the contracts runs in the submitting thread. After a change, the trainer's thread scans and submits again | Steps continue during it |
+| Reference values in flat chunks, with `foreach` operations | Measuring, writing and moving to a start point: 8.7 to 4.2 ms with 393,216 parameters, 406 to 348 ms with 40M. Shrinkage: 12.7 to 7.1 and 759 to 540 ms, although only its inputs changed, so part of these gains may be noise. See also [the GPU](gpu-step.md) |
+| A standby round submits nothing. Its step sizes are controlled as usual, and its change joins the next delta | No file and no request in about 40% of the rounds; not measured |
+| The checkpoint takes the sequence from the task, and the log's counters are fetched once a minute | Two requests a round |
+| The evaluation's minimum budget ends at version 64 | At most 2% instead of 4% |
+| No second gradient check | Two steps before the first delta |
+
+One real `sparsemerge-train` on one thread, after its first nine rounds. The machine's load average was 120 to 700, which made all work three to four times slower. Single runs, after the changes unless stated:
+
+| Adapter; contracts | Round | Outside the steps: main thread; other threads | Share of the time in steps |
+| --- | --- | --- | --- |
+| 393,216 parameters; one file; before these changes, two runs without an evaluation | 4.0 s | 70, 56; 44, 41 ms | 0.98, 0.98 |
+| The same after them, two runs | 4.0 s | 179, 183; 49, 43 ms | 0.95, 0.95 |
+| The second of those without its one evaluation of 2.2 s | 4.0 s | 59; 43 ms | |
+| 393,216 parameters; 20,000 files | 4.0 s | 225; 895 ms | 0.94, and 12% less processor time in them |
+| 40M parameters, steps of 64 tokens | 10.7 s | 1,043; 479 ms | 0.79 |
+
+**With a small adapter the changes show no gain in a real process**, and the goal is just met, in rounds of 20 steps. The other two cases miss it, and were not measured before.
+A large adapter on one CPU thread needs steps of over 1,000 tokens to dilute its submissions.
+Many files cost through the monitor, which checks for a quarter of the time and competes for the interpreter. The emulated consortium was not run again;
+it stretches a step of 60 ms to seconds, and Python's fixed costs with it, so it probably stays below 0.95.
