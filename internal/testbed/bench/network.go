@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
+	"runtime"
 
 	"sparsemerge/internal/operator/localcluster"
 	"sparsemerge/internal/testbed/wan"
@@ -11,6 +12,8 @@ import (
 
 const (
 	regionCount = 3
+	// serverThreadCount is the core count of the machine that an unpinned server stands for.
+	serverThreadCount = 8
 	// serverPort is free on every host of an emulated network, because each has its own namespace.
 	serverPort = 7443
 	// Above this parameter count, the regions have no delay until version 0 is replicated, which would take minutes. Below
@@ -60,6 +63,9 @@ func (s *Session) moveNodesToHosts() {
 	for _, node := range s.Cluster.ListNodes() {
 		host := GetHost(s.options.Network, node)
 		host.Region = GetRegion(node)
+		if s.options.ServerCoreCount == 0 {
+			node.Environment = append(node.Environment, fmt.Sprintf("GOMAXPROCS=%d", min(serverThreadCount, runtime.GOMAXPROCS(0))))
+		}
 		node.Binary, node.Arguments = host.WrapCommand(node.Binary, node.Arguments)
 	}
 }
