@@ -18,7 +18,7 @@ so every failure is only a long duration, and one comparison replaces the rules.
 - A transfer needs the uncommitted blobs to cross the slow link, so after one election timeout the leader steps down instead.
 - The tolerance doubles with each transfer. In the simulation, a slowness that follows the role causes at most 8 elections in ten minutes.
 
-**Cost** (calculated). Every 4 s each replica uses 30 ms of CPU time, writes up to 2 MiB, and sends and receives twice that per peer: at most 1.7% of 1 Gbit/s with three replicas. An idle cluster measures nothing.
+**Cost** (calculated). Every 4 s each replica uses 30 ms of CPU time, writes up to 1 MiB, and sends and receives twice that per peer: at most 0.8% of 1 Gbit/s with three replicas. The sample first followed the largest blob in the log; checkpoints then made it 12 MB per round of a small run. An idle cluster measures nothing.
 
 ## Results
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,8 +20,8 @@ const (
 	// measurementTimeout ends a measurement that the leader does not finish.
 	measurementTimeout = 10 * time.Second
 
-	// The sample is an eighth of the largest recent blob, within these limits.
-	minimumSampleSize, maximumSampleSize = 64 << 10, 2 << 20
+	// The sample is a sixteenth of the blobs that the log has gained since the last measurement with any, within these limits.
+	minimumSampleSize, maximumSampleSize = 32 << 10, 1 << 20
 
 	// A share of a step exceeds slowFactor times the follower's duration plus slowMargin. The leader loses that share of the measurement's time.
 	slowFactor = 2
@@ -121,14 +122,14 @@ func (c *Core) tickMeasurement() {
 		if c.tickCount-own.lossTick >= toleranceDecayTicks {
 			own.Tolerance, own.lossTick = own.Tolerance/2, c.tickCount
 		}
-		var largestSize int64
-		for _, name := range listEntryBlobs(c.config.Disk.listEntriesAfter(0)) {
-			largestSize = max(largestSize, c.config.Blobs.GetSize(name))
+		var blobBytes int64
+		for _, name := range listEntryBlobs(c.config.Disk.listEntriesAfter(own.startIndex)) {
+			blobBytes += c.config.Blobs.GetSize(name)
 		}
 		own.isRunning, own.startIndex = true, c.storage.lastIndex
 		c.startMeasurement(Measurement{
 			ID:         uint64(c.tickCount) + c.term<<32,
-			SampleSize: min(max(largestSize/8, minimumSampleSize), maximumSampleSize), Tolerance: max(own.Tolerance, initialTolerance),
+			SampleSize: min(max(cmp.Or(blobBytes/16, own.SampleSize), minimumSampleSize), maximumSampleSize), Tolerance: max(own.Tolerance, initialTolerance),
 		})
 		c.broadcastHealth()
 	}
