@@ -56,4 +56,4 @@ A client that reports nothing gets 1 s. If most members are such clients and are
 **A wrong guess:** that a selected member should always send from its residual, because the round counts on it. In rounds shorter than the lead time the agent then sent before the trainer had its task,
 and a run advanced four rounds for each delta. It now does so only with an unsent delta, after a miss, as a substitute, in a long step or on a slow link.
 
-The same rule now applies to a trainer with files, which used to wait for two misses: its silence would cost the round a timeout.
+Applying that rule to a trainer with files, which waits for two misses, was tried and undone: after an empty round, the update from the residual took the round from a trainer that was only a second late.

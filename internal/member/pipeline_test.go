@@ -182,7 +182,7 @@ func TestLockstepStartFileEqualsThePipelinedStartPointAfterADelta(t *testing.T) 
 // Invariant 9 for a member whose step outlasts many rounds.
 func TestMemberIsSavedWithoutAStepBoundary(t *testing.T) {
 	t.Parallel()
-	for mode, expectedRounds := range map[member.TrainerMode][]uint32{member.ModePipelined: {2, 4, 6}, member.ModeBlocking: {2, 4, 6}, member.ModeLockstep: nil} {
+	for mode, expectedRounds := range map[member.TrainerMode][]uint32{member.ModePipelined: {2, 4, 6}, member.ModeBlocking: {3, 6}, member.ModeLockstep: nil} {
 		t.Run(string(mode), func(t *testing.T) {
 			t.Parallel()
 			cluster := startCluster(t)
@@ -237,8 +237,8 @@ func TestRestartedAgentIsSavedBeforeItsFirstDelta(t *testing.T) {
 	}{
 		{"pipelined trainer restarts", member.ModePipelined, requestTask, []uint32{2, 4, 6}},
 		{"pipelined trainer continues", member.ModePipelined, continueStep, []uint32{2, 4, 6}},
-		{"blocking trainer restarts", member.ModeBlocking, requestTask, []uint32{2, 4, 6}},
-		{"blocking trainer continues", member.ModeBlocking, continueStep, []uint32{2, 4, 6}},
+		{"blocking trainer restarts", member.ModeBlocking, requestTask, []uint32{3, 6}},
+		{"blocking trainer continues", member.ModeBlocking, continueStep, []uint32{3, 6}},
 		{"lockstep trainer continues", member.ModeLockstep, continueStep, nil},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {

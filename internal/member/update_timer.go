@@ -6,6 +6,9 @@ import (
 	"sparsemerge/internal/client/schedule"
 )
 
+// blockingMissLimit is the number of rounds in a row that a blocking trainer may miss before the agent stops waiting for it.
+const blockingMissLimit = 2
+
 // shortestDeltaWait lets a fast trainer's delta precede the update also in a round that is shorter than the lead time.
 const shortestDeltaWait = 100 * time.Millisecond
 
@@ -38,7 +41,11 @@ func (a *agent) isUpdateUseful(current *state, view *timedView) bool {
 	if !schedule.IsPipelined(view.Round) {
 		return mode != ModeLockstep && run.getOpenTask() != nil && view.Member.TimeoutCount > 0
 	}
-	return mode != ModeLockstep && (run.isDeltaUnsent() || view.Version > run.LastSavedRound || a.isUpdateExpected(run, view))
+	missedCount := view.Version - run.LastSavedRound
+	if mode == ModePipelined {
+		return run.isDeltaUnsent() || missedCount > 0 || a.isUpdateExpected(run, view)
+	}
+	return mode == ModeBlocking && missedCount >= blockingMissLimit
 }
 
 // isUpdateExpected reports whether a pipelined round counts on the member although its trainer may submit no delta for it.

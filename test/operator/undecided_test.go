@@ -45,7 +45,9 @@ func TestContinuedRunWithHalfOfItsTrainersStoppedDeliversNoWorseVersion(t *testi
 	c.runCommand("run", "continue", "--rounds=3", "--set=quorum_percent=50")
 	c.submitLosses(firms, 3, 3, 3)
 	c.trainWithoutLosses(firms[4:])
-	c.stopAgents(firms[4:])
+	for _, silent := range firms[4:] { // A clean stop would also halve the quorum.
+		silent.agent.KillProcess()
+	}
 	for range 2 {
 		c.submitLosses(firms, 3.2, 3.2, 3.2)
 		c.trainWithoutLosses(firms[:4])

@@ -16,7 +16,7 @@ const (
 	// plannedClockLatencySeconds is the time from a close to the next opening on the planned clock, which measures nothing.
 	plannedClockLatencySeconds = 1
 	// transferOverhead covers the headers of TLS, TCP and IP, and lost packets.
-	transferOverhead = 1.1
+	transferOverhead = 1.05
 	// shortestTrainingSeconds bounds the rate of versions of a small adapter.
 	shortestTrainingSeconds = 1
 	// firstDeltaUpdateCount is the assumed size of a delta, in updates, so that round 1 trains as long as the later ones.

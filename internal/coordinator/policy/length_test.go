@@ -21,15 +21,15 @@ func TestTheRoundLengthFollowsTheTransfersTheStepsAndTheSettings(t *testing.T) {
 		stepSeconds                   float32
 		trainingSeconds, roundSeconds float64
 	}{
-		{"", 1, 13.2, 13.2},
+		{"", 1, 12.6, 12.6},
 		{"", 40, 20, 20},
 		{"planned_clock = true", 1, 13, 13},
 		{"deadline_seconds = 110", 1000, 90, 90},
-		{"slowest_link_mbit = 30", 1, 2.2, 2.2},
+		{"slowest_link_mbit = 30", 1, 2.1, 2.1},
 		{"slowest_link_mbit = 600", 1, 1, 1},
 		{"training_seconds = 30", 40, 30, 30},
 		{"training_seconds = 5", 1, 5, 12.5},
-		{"overlap = false", 1, 13.2, 25.2},
+		{"overlap = false", 1, 12.6, 24.6},
 		{"overlap = false", 10, 40, 52},
 		{"local_steps = 8", 1, 60, 72},
 		{"privacy.epsilon = 8", 0, 60, 72},
@@ -61,7 +61,7 @@ func TestTheRoundLengthAndTheTimeoutFollowTheMeasuredLeadTimes(t *testing.T) {
 }
 
 func TestTheServersTimeIsPartOfAPipelinedRoundWhileAnUploadStillFits(t *testing.T) {
-	for sinceClose, expectedTarget := range map[time.Duration]float64{0: 13.2, 2 * time.Second: 13.2, 11 * time.Second: 14} {
+	for sinceClose, expectedTarget := range map[time.Duration]float64{0: 12.6, 2 * time.Second: 12.6, 11 * time.Second: 14} {
 		c := newConsortium(t, 10)
 		c.openRound()
 		c.submitUpdates(c.listRoster(), 0)
@@ -189,7 +189,7 @@ func TestEmptyRoundsAndTimeWithoutTrainersDoNotCountAsTrained(t *testing.T) {
 }
 
 func TestWaitingForMembersDoesNotUseUpTheDuration(t *testing.T) {
-	const roundTime = 13200 * time.Millisecond
+	const roundTime = 12600 * time.Millisecond
 	newRun := func() *consortium {
 		c := newConsortium(t, 8)
 		c.run.Settings.DurationSeconds = 180
@@ -219,7 +219,7 @@ func TestWaitingForMembersDoesNotUseUpTheDuration(t *testing.T) {
 		c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Present: []uint32{5}}})
 		c.commitTick(589 * time.Second)
 		c.trainRound(590 * time.Second)
-		require.Equal(t, (15+10)*time.Second, c.run.TrainedTime, "110% of the planned length, and the time since the return")
+		require.Equal(t, (14+10)*time.Second, c.run.TrainedTime, "110% of the planned length, and the time since the return")
 	})
 }
 

@@ -52,7 +52,7 @@ func (e *evaluatedRun) publishVersion(isEmpty bool) {
 		if participant := e.run.Participants[member.ID]; e.run.AdmitsMember(member) {
 			if e.run.Round.Roster[member.ID] = 1; !isEmpty && !participant.IsAbsent {
 				e.run.Round.Saved[member.ID], command.Delta.Digest = round.SavedUpdate{}, digest.Digest{1}
-				participant.SavedCount++
+				participant.SavedCount, participant.LastSavedRound = participant.SavedCount+1, command.Round
 				e.run.Participants[member.ID] = participant
 			}
 		}
@@ -193,10 +193,17 @@ func TestReportsOfOneMemberAreBounded(t *testing.T) {
 }
 
 func TestStoppedTrainersVoteForSixteenMoreRounds(t *testing.T) {
-	for lastVersion, isUndecided := range map[uint32]bool{17: true, 18: false} {
-		e := newEvaluatedRun(t, 8)
+	for _, test := range []struct {
+		lastVersion         uint32
+		isAway, isUndecided bool
+	}{{17, false, true}, {18, false, false}, {17, true, true}, {18, true, false}} {
+		e, lastVersion, isUndecided := newEvaluatedRun(t, 8), test.lastVersion, test.isUndecided
 		e.trainVersions(2, computeHealthyLoss)
-		e.markAbsent(5, 6, 7, 8)
+		for member := uint32(5); member <= 8; member++ {
+			if e.markAbsent(member); test.isAway {
+				e.state.ApplyCommand(&round.Command{Withdraw: &round.Withdraw{Member: member, IsDecline: true, IsAway: true}})
+			}
+		}
 		e.trainVersions(lastVersion, func(member, version uint32) float64 {
 			if member > 4 {
 				return 0
