@@ -45,7 +45,11 @@ Only B was built, so A's column is an argument and not a measurement.
 
 Two rules close the gaps that B opens. *Fencing:* a store confirms, loses its disk, restarts and is refilled, and only then does the entry commit.
 So each process is registered in the log, the refill starts from that state, and earlier confirmations are void.
-*Draining:* a store leaves, and a replaced coordinator retires, only once its replica has its payloads. SIMULATION
+*Draining:* a store leaves, and a replaced coordinator retires, only once its replica has its payloads.
+The simulation finds a payload in too few replicas in 5 of 60 schedules without fencing, and in 4 without draining.
+
+**A fault that the simulation missed,** because it has no partial transfers: a store did not count a payload as missing while any transfer for its round and member was open.
+A member that had left a slow store thus let a removal complete without the copy. Now only a payload that was saved under the current directory is exempt, and for at most 10 s.
 
 A file is deleted when its *round* has expired. A grace period would bound the time from a confirmation to its commit, and a list of digests would have to be current.
 An outdated retention only keeps more, so the leader's messages need no order.
@@ -82,3 +86,12 @@ The local copy's hash is redundant, and worth 0.7 ms at 1.3 MB. It stays because
 
 A store that validates must compute the keyed checksum, and the same machine merges. A key that the mergers lack would need a second validation elsewhere (14 ms per update at 40M),
 or one set of sums per replica, which triples their traffic to the leader. Neither would stop a store from admitting an invalid update, so stores are trusted, and their certificates say so.
+
+## Lost stores
+
+`bench --members 60 --parameters 4000000 --links 0.5-5 --step-seconds 0.5 --stores 2 --server-mbit 200 --region-round-trip 80ms --member-round-trip 50-150ms --member-loss 0.5% --agents 0`
+with `--fault-kinds`, once, on four cores of a busy machine. Rounds took 6.9 s, the links were not saturated, and there was no violation.
+
+| Fault at peak traffic | A store is killed | Gets an empty disk | Is paused | A follower's region is killed | The leader's |
+| --- | --- | --- | --- | --- | --- |
+| Longest round over the median | 1.06 | 1.14 | 1.28 | 1.22 | 1.28 |

@@ -30,6 +30,8 @@ const (
 	repairConcurrency = 4
 	repairBatchSize   = 64
 	lostRetryInterval = 30 * time.Second
+	// arrivalTimeout is how long a repair waits for a transfer that is probably the payload's lagging copy.
+	arrivalTimeout = 10 * time.Second
 	// diskFailureDuration is how long a file operation may take, and how long a failed one counts.
 	diskFailureDuration = 5 * time.Second
 )
@@ -37,8 +39,11 @@ const (
 // assignedPayload is a payload that this store must have.
 type assignedPayload struct {
 	placement.Payload
-	run          protocol.RunID
-	attemptCount int
+	run            protocol.RunID
+	attemptCount   int
+	assignmentTime time.Time
+	// isNew is true if the payload was saved under the current directory, whose stores in a majority have then confirmed it.
+	isNew bool
 	// lostTime is when every store last answered that it lacks the payload.
 	lostTime time.Time
 }
@@ -66,7 +71,7 @@ func (s *Store) addAssignedPayloads(assignment placement.Assignment) {
 	}
 	for _, payload := range assignment.Payloads {
 		if s.assigned[payload.Digest] == nil {
-			s.assigned[payload.Digest] = &assignedPayload{Payload: payload, run: assignment.Run}
+			s.assigned[payload.Digest] = &assignedPayload{Payload: payload, run: assignment.Run, assignmentTime: time.Now(), isNew: assignment.IsIncremental}
 		}
 	}
 }
@@ -100,24 +105,27 @@ func (s *Store) GetReport() (report placement.Report) {
 	defer s.mutex.Unlock()
 	report.Instance, report.Revision, report.DiskError = s.instance, s.directory.Revision, s.disk.getProblem(s.files.PollHealth())
 	for _, payload := range s.listAbsentPayloads() {
-		if payload.lostTime.IsZero() {
-			report.MissingCount++
-		} else {
+		if !payload.lostTime.IsZero() {
 			report.LostCount++
+		} else if !payload.isNew || !s.isArriving(payload) { // A busy store always has some new copies on their way.
+			report.MissingCount++
 		}
 	}
 	return report
 }
 
-// listAbsentPayloads requires s.mutex. It omits a payload whose first copy is still arriving.
+// listAbsentPayloads requires s.mutex, like isArriving.
 func (s *Store) listAbsentPayloads() (absent []*assignedPayload) {
 	for name, payload := range s.assigned {
-		isArriving := payload.attemptCount == 0 && s.arrivingCounts[updateKey{payload.Round, payload.Member}] > 0
-		if !s.files.HasBlob(name) && !isArriving {
+		if !s.files.HasBlob(name) {
 			absent = append(absent, payload)
 		}
 	}
 	return absent
+}
+
+func (s *Store) isArriving(payload *assignedPayload) bool {
+	return s.arrivingCounts[updateKey{payload.Round, payload.Member}] > 0 && time.Since(payload.assignmentTime) < arrivalTimeout
 }
 
 // RunTasks repairs, deletes and verifies payloads until ctx ends.
@@ -149,7 +157,9 @@ func (s *Store) RunTasks(ctx context.Context) {
 func (s *Store) repairPayloads(ctx context.Context) (hasProgress bool) {
 	s.mutex.Lock()
 	directory := s.directory
-	absent := slices.DeleteFunc(s.listAbsentPayloads(), func(payload *assignedPayload) bool { return time.Since(payload.lostTime) < lostRetryInterval })
+	absent := slices.DeleteFunc(s.listAbsentPayloads(), func(payload *assignedPayload) bool {
+		return time.Since(payload.lostTime) < lostRetryInterval || s.isArriving(payload)
+	})
 	slices.SortFunc(absent, func(left, right *assignedPayload) int {
 		return cmp.Or(cmp.Compare(left.attemptCount, right.attemptCount), cmp.Compare(right.Round, left.Round))
 	})

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -198,4 +199,18 @@ func TestCopyLeavesTheReceiversOwnHungDisk(t *testing.T) {
 	close(resumed)
 	c.waitUntil(func() bool { return c.countCopies(payload.Digest) == 3 })
 	durable.SyncObserver = nil
+}
+
+// A member that has left a slow store keeps such a transfer open, long after its update was saved elsewhere.
+func TestStalledTransferHidesNoMissingPayload(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	payload, _ := c.saveUpdate(1, 0)
+	remaining := c.stores[1]
+	remaining.addArrivingCount(updateKey{payload.Round, payload.Member}, 1)
+	c.directory = c.directory.PlanRemoval("aggregator-0")
+	c.sendAssignments(1, payload)
+	require.Equal(t, 1, remaining.GetReport().MissingCount)
+	require.False(t, remaining.repairPayloads(t.Context()), "expected it to wait for the transfer at first")
+	remaining.assigned[payload.Digest].assignmentTime = time.Now().Add(-arrivalTimeout)
+	require.True(t, remaining.repairPayloads(t.Context()))
 }

@@ -55,6 +55,8 @@ type storeSchedule struct {
 	damageTimes   map[uint64]time.Duration
 	isSupervising map[*Core]bool
 	savedCount    int
+	// damagesNextConfirmer takes the disk of a store between its confirmation and a late proposal.
+	damagesNextConfirmer bool
 }
 
 func (s *storeSchedule) getState(commandCount int) storeState {
@@ -133,8 +135,8 @@ func (s *storeSchedule) drawTransferDelay() time.Duration {
 }
 
 // uploadUpdate follows package store: it collects confirmations, and then proposes the update.
-func (s *storeSchedule) uploadUpdate() {
-	origin, member := s.stores[s.random.IntN(len(s.stores))], s.random.Uint32N(1000)
+func (s *storeSchedule) uploadUpdate(origin *simulatedStore, proposer *simulatedReplica) {
+	member := s.random.Uint32N(1000)
 	if !s.isReachable(origin) {
 		return
 	}
@@ -160,14 +162,19 @@ func (s *storeSchedule) uploadUpdate() {
 			}
 			payload.Stores[position] = target.name
 			if confirmations = append(confirmations, placement.Confirmation{Store: target.name, Instance: target.instance}); directory.IsMajority(len(confirmations)) {
-				s.scheduleEvent(s.drawTransferDelay(), func() { s.submitSave(payload, confirmations) })
+				delay := s.drawTransferDelay()
+				if s.damagesNextConfirmer && !s.isOver {
+					s.damagesNextConfirmer, delay = false, 2*time.Second+s.drawDuration(3*time.Second)
+					s.replaceDisk(target, 0)
+				}
+				s.scheduleEvent(delay, func() { s.submitSave(proposer, payload, confirmations) })
 			}
 		})
 	}
 }
 
-func (s *storeSchedule) submitSave(payload placement.Payload, confirmations []placement.Confirmation) {
-	s.submitEffect(s.drawReplica(), func(state storeState) storeState {
+func (s *storeSchedule) submitSave(proposer *simulatedReplica, payload placement.Payload, confirmations []placement.Confirmation) {
+	s.submitEffect(proposer, func(state storeState) storeState {
 		if payload.Round == state.round && (state.directory.IsDurable(confirmations) || s.mutation == withoutFencing) {
 			state.payloads = append(slices.Clip(state.payloads), payload)
 			s.savedCount++

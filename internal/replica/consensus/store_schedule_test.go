@@ -43,7 +43,7 @@ func runStoreSchedule(seed uint64, voterCount int, mutated mutation) (*simulator
 			s.scheduleEvent(400*time.Millisecond, maintainStores)
 		}
 		maintainStores()
-		s.repeatAction(200*time.Millisecond, s.uploadUpdate)
+		s.repeatAction(200*time.Millisecond, func() { s.uploadUpdate(s.drawStore(), s.drawReplica()) })
 		s.repeatAction(8*time.Second, s.publishRound)
 		s.repeatAction(time.Second, func() {
 			store := s.drawStore()
@@ -51,13 +51,11 @@ func runStoreSchedule(seed uint64, voterCount int, mutated mutation) (*simulator
 		})
 		s.runFaultPeriod(seed, []faultFunc{
 			s.killProcess, s.cutPower, s.isolateReplica, s.delayLink, (*simulatedReplica).pauseProcess, s.replaceCoordinator,
-			s.killStore, s.cutPowerOfStores, s.isolateStore, s.damageStore, s.damageStore, s.damageStore, s.damageReplica, s.addNewStore, s.removeStore,
+			s.killStore, s.cutPowerOfStores, s.isolateStore, s.damageStore, s.damageStore, s.damageConfirmer, s.damageConfirmer, s.damageReplica, s.addNewStore, s.removeStore,
 		})
 		s.checkConvergence()
 		previousCount := s.savedCount
-		for range 20 {
-			s.uploadUpdate()
-		}
+		s.uploadUpdate(s.findStore(formatCoordinatorName(s.findLeader().id)), s.findLeader())
 		s.runFor(12 * time.Second)
 		if len(s.damageTimes) > 0 || s.savedCount == previousCount {
 			s.reportViolation(false, "%d updates were saved after the faults, and these replicas are not refilled: %v", s.savedCount-previousCount, s.damageTimes)
@@ -125,6 +123,10 @@ func (s *storeSchedule) replaceDisk(store *simulatedStore, duration time.Duratio
 
 func (s *storeSchedule) damageStore(_ *simulatedReplica, duration time.Duration) {
 	s.replaceDisk(s.drawStore(), duration)
+}
+
+func (s *storeSchedule) damageConfirmer(*simulatedReplica, time.Duration) {
+	s.damagesNextConfirmer = true
 }
 
 // damageReplica loses the disks of every machine of one replica, the coordinator's log included.
