@@ -35,8 +35,8 @@ type downloadCache struct {
 	requestCounts map[string]int
 }
 
-// grantSet holds the member keys and the blobs that a coordinator has approved. It is used only under the aggregator's lease,
-// and is replaced when a heartbeat reply has another KeyRevision. So it outlives a revocation by at most the lease.
+// grantSet holds the member keys and the blobs that a coordinator has approved. It is replaced when a heartbeat reply has
+// another KeyRevision, and used only while all coordinators reply. So it outlives a revocation by at most identity.LeaseDuration.
 type grantSet struct {
 	memberKeys sync.Map
 	blobs      *lru.Cache[digest.Digest, shard.ChunkIndex]
@@ -76,9 +76,10 @@ func (c *downloadCache) applyReply(previous shard.CacheState, reply shard.Heartb
 
 // getGrant asks a coordinator only if the member or the blob, which may be zero, is not granted yet.
 func (c *downloadCache) getGrant(ctx context.Context, request shard.GrantRequest) (shard.ChunkIndex, error) {
-	grants := c.grants.Load() // A grant that overlaps a revocation must enter the discarded set.
+	isCurrent := c.coordinators.hasRecentReplies() // The set that is loaded afterwards reflects those replies.
+	grants := c.grants.Load()                      // A grant that overlaps a revocation must enter the discarded set.
 	index, hasBlob := grants.blobs.Get(request.Blob)
-	if _, hasMember := grants.memberKeys.Load(string(request.MemberKey)); hasMember && (hasBlob || request.Blob.IsZero()) {
+	if _, hasMember := grants.memberKeys.Load(string(request.MemberKey)); isCurrent && hasMember && (hasBlob || request.Blob.IsZero()) {
 		return index, nil
 	}
 	type answer struct {

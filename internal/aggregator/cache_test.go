@@ -25,6 +25,7 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/wait"
 )
 
@@ -184,6 +185,42 @@ func TestGrantLastsUntilTheKeyRevisionChanges(t *testing.T) {
 		network.isRevoked.Store(true)
 		time.Sleep(shard.HeartbeatInterval + testRoundTrip)
 		require.Equal(t, http.StatusForbidden, network.downloadBlob(network.servers[0], 0).Code)
+	})
+}
+
+// The coordinator that commits a revocation waits only for the caches that it has answered recently.
+func TestStoredGrantsNeedRecentRepliesOfAllCoordinators(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(1, 1)
+		var isSilent, isRemoved atomic.Bool
+		first := network.handlers[testCoordinatorAddress]
+		for _, address := range []string{testCoordinatorAddress, "coordinator:2"} {
+			network.handlers[address] = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				switch {
+				case address != testCoordinatorAddress && isSilent.Load():
+					writer.WriteHeader(http.StatusServiceUnavailable)
+				case request.URL.Path != shard.RouteHeartbeat.FormatPath():
+					first.ServeHTTP(writer, request)
+				case isRemoved.Load():
+					_ = json.NewEncoder(writer).Encode(shard.HeartbeatReply{Coordinators: []string{testCoordinatorAddress}})
+				default:
+					_ = json.NewEncoder(writer).Encode(shard.HeartbeatReply{Coordinators: []string{testCoordinatorAddress, "coordinator:2"}})
+				}
+			})
+		}
+		network.startHeartbeats(t)
+		require.Equal(t, http.StatusPartialContent, network.downloadBlob(network.servers[0], 0).Code)
+		isSilent.Store(true)
+		network.isRevoked.Store(true)
+		time.Sleep(identity.LeaseDuration)
+		require.Equal(t, http.StatusForbidden, network.downloadBlob(network.servers[0], 0).Code)
+
+		network.isRevoked.Store(false)
+		isRemoved.Store(true)
+		time.Sleep(time.Second)
+		grantCount := network.grantCount.Load()
+		require.Equal(t, http.StatusPartialContent, network.downloadBlob(network.servers[0], 0).Code)
+		require.Equal(t, grantCount, network.grantCount.Load(), "a removed coordinator does not count")
 	})
 }
 

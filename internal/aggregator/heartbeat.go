@@ -11,6 +11,7 @@ import (
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/wait"
 )
 
@@ -33,6 +34,9 @@ type coordinatorRecord struct {
 	listingTime time.Time
 	// roundTrip is that of the last heartbeat, or heartbeatTimeout if it failed.
 	roundTrip time.Duration
+	// The cache has applied the reply to the heartbeat that started at appliedTime and that listed the coordinators peers.
+	appliedTime time.Time
+	peers       []string
 }
 
 // recordListing returns those of addresses that are new.
@@ -54,13 +58,39 @@ func (s *coordinatorSet) recordListing(addresses []string) (added []string) {
 func (s *coordinatorSet) recordHeartbeat(address string, roundTrip time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	listingTime := s.records[address].listingTime
-	if time.Since(listingTime) > retentionPeriod {
+	record := s.records[address]
+	if time.Since(record.listingTime) > retentionPeriod {
 		delete(s.records, address)
 		return false
 	}
-	s.records[address] = coordinatorRecord{listingTime, roundTrip}
+	record.roundTrip = roundTrip
+	s.records[address] = record
 	return true
+}
+
+func (s *coordinatorSet) recordAppliedReply(address string, startTime time.Time, peers []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	record := s.records[address]
+	record.appliedTime, record.peers = startTime, peers
+	s.records[address] = record
+}
+
+// hasRecentReplies reports whether every current coordinator has answered within identity.LeaseDuration. A majority does not
+// suffice, because the one that commits a revocation knows only the caches that reach it.
+func (s *coordinatorSet) hasRecentReplies() (hasReply bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isSilent := func(address string) bool { return time.Since(s.records[address].appliedTime) >= identity.LeaseDuration }
+	for address, record := range s.records {
+		if isSilent(address) {
+			continue
+		}
+		if hasReply = true; slices.ContainsFunc(record.peers, isSilent) {
+			return false
+		}
+	}
+	return hasReply
 }
 
 func (s *coordinatorSet) listNearestFirst() []string {
@@ -100,6 +130,7 @@ func (s *Server) sendHeartbeats(ctx context.Context, address string, message sha
 				delay = shard.HeartbeatInterval - time.Since(startTime)
 			}
 			s.cache.applyReply(message.CacheState, reply)
+			s.coordinators.recordAppliedReply(address, startTime, reply.Coordinators)
 			message.CacheState = reply.CacheState
 		} else if !wasFailing && ctx.Err() == nil {
 			s.config.Logger.Warn("coordinator does not accept heartbeats", "coordinator", address, "error", err)

@@ -39,13 +39,17 @@ type cacheOrigin struct {
 	pool             *mergepool.Pool
 	listCoordinators func() []string
 	waitForBarrier   func(context.Context) error
+	startTime        time.Time
 	// indices holds functions that compute a blob's index once.
 	indices *lru.Cache[digest.Digest, func() (shard.ChunkIndex, error)]
 }
 
 func newCacheOrigin(c *coordinator) (*cacheOrigin, error) {
 	indices, err := lru.New[digest.Digest, func() (shard.ChunkIndex, error)](chunkIndexCacheSize)
-	return &cacheOrigin{machine: c.machine, node: c.node, pool: c.pool, listCoordinators: c.listCoordinators, waitForBarrier: c.waitForBarrier, indices: indices}, err
+	return &cacheOrigin{
+		machine: c.machine, node: c.node, pool: c.pool, listCoordinators: c.listCoordinators, waitForBarrier: c.waitForBarrier,
+		startTime: time.Now(), indices: indices,
+	}, err
 }
 
 // assignCaches returns view.Caches. The coordinators offer half of their links, if the caches cannot serve every member at the
@@ -144,22 +148,23 @@ func (o *cacheOrigin) waitForNews(ctx context.Context, known shard.CacheState) (
 	return reply
 }
 
-// waitForCaches makes a handler that can invalidate a member's key answer only once every cache has discarded its grants, or
-// its lease has expired.
+// waitForCaches makes a handler that can invalidate a member's key answer only once no cache uses earlier grants. It also waits
+// if serve changes nothing, because that may be the retry of a command that is still waiting.
 func (o *cacheOrigin) waitForCaches(serve handler) handler {
 	return func(call *apiCall) (any, error) {
-		revisions := []string{o.getCacheState().KeyRevision}
 		output, err := serve(call)
-		if err != nil || o.getCacheState().KeyRevision == revisions[0] {
+		if err != nil || o.getCacheState().KeyRevision == "" {
 			return output, err
 		}
 		ctx, cancel := context.WithTimeout(call.request.Context(), identity.LeaseDuration)
 		defer cancel()
-		revisions = nil
+		// This process does not know the caches that its predecessor has answered.
+		wait.SleepForDuration(ctx, identity.LeaseDuration-time.Since(o.startTime))
+		var revisions []string
 		for isWaiting := true; isWaiting; {
 			revisions = append(revisions, o.getCacheState().KeyRevision) // Any later revision includes this change.
 			isWaiting = slices.ContainsFunc(o.pool.ListCaches(), func(cache mergepool.Cache) bool {
-				return !slices.Contains(revisions, cache.KeyRevision)
+				return !slices.Contains(revisions, cache.KeyRevision) && time.Since(cache.HeartbeatTime) < identity.LeaseDuration
 			}) && wait.SleepForDuration(ctx, revocationPollInterval)
 		}
 		return output, nil

@@ -22,7 +22,7 @@ type machine struct {
 	// earlierState holds the state until the log has a command of round.FormatVersion. state is empty meanwhile.
 	earlierState *legacy.State
 	clock        roundClock
-	// keyRevision is a random text that changes whenever a member's key may have become invalid.
+	// keyRevision is a random text that changes whenever a member's key may have become invalid. It is empty until then.
 	keyRevision string
 	// progress notifies when any member's view, the result of a deferred update, or the time of the next tick may have changed.
 	progress    wait.Broadcaster
@@ -42,7 +42,7 @@ type progressKey struct {
 
 func newMachine(addRevocations func(protocol.Revocations)) *machine {
 	return &machine{
-		state: round.NewState(), earlierState: legacy.NewState(), keyRevision: rand.Text(),
+		state: round.NewState(), earlierState: legacy.NewState(),
 		admissions: make(chan struct{}, 1), enrolments: make(chan struct{}, 1), evaluations: make(chan struct{}, 1),
 		addRevocations: addRevocations,
 	}

@@ -3,6 +3,7 @@ package mergepool
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 // assignedCacheCount lets a member continue on a cache when one of three regions is lost.
@@ -12,9 +13,10 @@ const assignedCacheCount = 3
 type Cache struct {
 	Address  string
 	LinkMbit float64
-	// KeyRevision is the last one that the cache has applied.
-	KeyRevision string
-	IsHealthy   bool
+	// KeyRevision is the last one that the cache had applied at HeartbeatTime.
+	KeyRevision   string
+	HeartbeatTime time.Time
+	IsHealthy     bool
 }
 
 // AssignCaches returns the addresses from which a member downloads, in the order of preference, or none if it must use the

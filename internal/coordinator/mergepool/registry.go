@@ -151,7 +151,10 @@ func (r *registry) listCaches(timeout time.Duration) (caches []Cache) {
 	defer r.mutex.Unlock()
 	for address, record := range r.records {
 		if message := record.heartbeat; message.LinkMbit > 0 && time.Since(record.lastHeartbeat) <= retentionPeriod {
-			caches = append(caches, Cache{Address: address, LinkMbit: message.LinkMbit, KeyRevision: message.KeyRevision, IsHealthy: record.getProblem(timeout) == ""})
+			caches = append(caches, Cache{
+				Address: address, LinkMbit: message.LinkMbit, KeyRevision: message.KeyRevision, HeartbeatTime: record.lastHeartbeat,
+				IsHealthy: record.getProblem(timeout) == "",
+			})
 		}
 	}
 	slices.SortFunc(caches, func(left, right Cache) int { return cmp.Compare(left.Address, right.Address) })
