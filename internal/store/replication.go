@@ -11,6 +11,7 @@ import (
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/placement"
+	"sparsemerge/internal/platform/identity"
 )
 
 const (
@@ -126,6 +127,10 @@ func (r *replication) waitForFailure(ctx context.Context, target placement.Store
 		}
 		if current := reader.offset.Load(); current != offset {
 			offset, idleDuration = current, 0
+		}
+		// A store that is cut off receives no directory, and would keep its members for a timeout per attempt.
+		if idleDuration >= identity.LeaseDuration && r.store.config.Credentials.CountConfirmations() < r.directory.ReplicaCount/2 {
+			return fmt.Errorf("the copy to %s made no progress, and no majority of the coordinators answers this store", target.Name)
 		}
 	}
 	return fmt.Errorf("the copy to %s made no progress for %s", target.Name, copyProgressTimeout)
