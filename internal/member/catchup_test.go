@@ -28,11 +28,11 @@ type catchUpFixture struct {
 }
 
 // startCatchUp retains so few deltas that only previews can bring a member back. Its updates are as dense as the sums of a large round.
-func startCatchUp(t *testing.T, slowestLinkMbit float64) *catchUpFixture {
+func startCatchUp(t *testing.T) *catchUpFixture {
 	f := &catchUpFixture{testCluster: startCluster(t), proxy: startProxy(t)}
 	f.parameterCount, f.returning, f.other = catchUpParameterCount, f.joinMember("firm 0", f.proxy.URL), f.joinMember("firm 1", "")
 	f.createRun(func(settings *protocol.RunSettings) {
-		settings.QuorumPercent, settings.TrainingSeconds, settings.SlowestLinkMbit = 50, shortestTrainingSeconds, slowestLinkMbit
+		settings.QuorumPercent, settings.TrainingSeconds, settings.SlowestLinkMbit = 50, shortestTrainingSeconds, 1000
 		settings.CheckpointInterval, settings.VersionRetention, settings.PayloadRetention = 2, 2, 2
 		settings.Learning.PartitionPeriod, settings.Learning.StepRatio = 4, 0.3
 	})
@@ -65,7 +65,7 @@ func (f *catchUpFixture) measureCatchUp(previousBytes int64, version uint32) int
 
 func TestNewAndReturningMembersFetchNeitherFloat32NorEachRound(t *testing.T) {
 	t.Parallel()
-	f := startCatchUp(t, 1000)
+	f := startCatchUp(t)
 	version, _ := f.advanceRun(5)
 	newBytes := f.measureCatchUp(0, version)
 	require.Less(t, newBytes, int64(denseSize/4))
@@ -78,45 +78,27 @@ func TestNewAndReturningMembersFetchNeitherFloat32NorEachRound(t *testing.T) {
 	require.Less(t, returningBytes, keyframe.Blob.Size)
 }
 
-// Each round ends once the link has carried its bytes, so the speed of the machine does not matter. By each round's
-// difference, the member would be 16 versions behind at version 49, and further with each later one.
-func TestMemberWhoseLinkCarriesTwoThirdsOfEachDifferenceKeepsArriving(t *testing.T) {
-	t.Parallel()
-	f := startCatchUp(t, 0.1)
-	version, _ := f.advanceRun(1)
-	f.returning.startAgent()
-	status := f.returning.waitForStatus("the member has joined", func(status member.Status) bool { return status.Version == version })
-	f.proxy.downloadAllowance.Store(0)
-	for version < 49 || version >= status.Version+16 {
-		var differenceBytes int64
-		version, differenceBytes = f.advanceRun(1)
-		require.Less(t, version, uint32(80))
-		f.proxy.downloadAllowance.Add(2 * differenceBytes / 3)
-		status = f.returning.waitForStatus("the allowance is used", func(status member.Status) bool {
-			return f.proxy.downloadAllowance.Load() <= 0 || status.Version == version
-		})
-	}
-	t.Logf("version %d at %d", status.Version, version)
-}
-
 func TestSlowLinkIsReportedAndGetsTheExactLastVersion(t *testing.T) {
 	t.Parallel()
 	const linkMbit = 1
-	f := startCatchUp(t, 1000)
+	f := startCatchUp(t)
 	f.advanceRun(1)
 	f.proxy.downloadAllowance.Store(100_000)
 	f.returning.startAgent()
 	f.returning.waitForStatus("the download has begun", func(status member.Status) bool { return status.Download != nil })
-	f.advanceRun(16)
+	f.advanceRun(8)
 	f.proxy.downloadLimiter.SetLimit(linkMbit * bytesPerMegabit)
-	f.proxy.downloadAllowance.Store(unlimitedAllowance)
-	reported := f.returning.waitForStatus("the link is reported", func(status member.Status) bool { return strings.Contains(status.LastError, "lower slowest_link_mbit") })
+	reported := f.returning.waitForStatus("the link is reported", func(status member.Status) bool {
+		f.proxy.downloadAllowance.Store(10_000) // After the report, the member must not catch up, which would end it.
+		return strings.Contains(status.LastError, "lower slowest_link_mbit")
+	})
 	require.Less(t, reported.RequiredLinkMbit, 1.2*linkMbit)
 	waitUntil(t, "the operator is told", func() bool {
 		f.advanceRun(1)
 		status, err := f.Operator.Client.GetStatus(t.Context())
 		return err == nil && status.Members[0].RequiredLinkMbit > 0
 	})
+	f.proxy.downloadAllowance.Store(unlimitedAllowance)
 	f.proxy.downloadLimiter.SetLimit(1000 * bytesPerMegabit)
 	f.controlRun(protocol.ActionStop)
 	var task *member.Task
@@ -167,7 +149,7 @@ func TestMemberFollowsARunThatStopsAndResumesItsPreviews(t *testing.T) {
 
 func TestRestartedAgentReplaysItsPreviewAndReplacesADamagedOne(t *testing.T) {
 	t.Parallel()
-	f := startCatchUp(t, 1000)
+	f := startCatchUp(t)
 	f.returning.trainer.Mode = member.ModePipelined
 	version, _ := f.advanceRun(1)
 	f.measureCatchUp(0, version)

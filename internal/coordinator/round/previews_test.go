@@ -1,6 +1,7 @@
 package round
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,7 +21,7 @@ func createPreviewedRun(t *testing.T, versionCount int) *Run {
 		}
 		command := &AddKeyframe{Steps: []protocol.PreviewStep{{IsKeyframe: true, Version: run.GetVersion(), Blob: protocol.BlobReference{Size: 29}}}}
 		for index, keyframe := range run.ListKeyframes() {
-			if index >= 1 && index < 4 {
+			if index == 1 || index == 3 {
 				command.Steps = append(command.Steps, protocol.PreviewStep{From: keyframe.Version, Version: run.GetVersion(), Blob: protocol.BlobReference{Size: int64(9 + index)}})
 			}
 		}
@@ -43,7 +44,7 @@ func TestPreviewPlanTakesTheFewestBytes(t *testing.T) {
 		{nil, []uint32{101, 102, 103}, 33},
 		{new(uint32(100)), []uint32{101, 102, 103}, 6},
 		{new(uint32(97)), []uint32{98, 99, 100, 101, 102, 103}, 12},
-		{new(uint32(88)), []uint32{89, 101, 102, 103}, 17},
+		{new(uint32(92)), []uint32{93, 101, 102, 103}, 16},
 		{new(uint32(69)), []uint32{85, 101, 102, 103}, 28},
 		{new(uint32(70)), []uint32{101, 102, 103}, 33},
 	} {
@@ -67,4 +68,20 @@ func TestRetainedPreviewsPlateauAndEndWithTheSetting(t *testing.T) {
 	require.Empty(t, run.ListDownloads())
 	_, err := run.PlanPreviewStep(nil)
 	require.Equal(t, protocol.CodeGone, protocol.GetCode(err))
+}
+
+// Each round's difference would leave this member a third of the run behind.
+func TestMemberWhoseLinkCarriesTwoThirdsOfEachDifferenceKeepsArriving(t *testing.T) {
+	const megabytesPerRound = 2 * 2.0 / 3
+	held, smallestLag := uint32(1), uint32(math.MaxUint32)
+	for now := 2.0; now < 300; {
+		step, err := createPreviewedRun(t, int(now)).PlanPreviewStep(&held)
+		require.NoError(t, err)
+		held, now = step.Version, now+float64(step.Blob.Size)/megabytesPerRound
+		require.LessOrEqual(t, uint32(now)-held, uint32(16))
+		if now > 250 {
+			smallestLag = min(smallestLag, uint32(now)-held)
+		}
+	}
+	require.LessOrEqual(t, smallestLag, uint32(12))
 }
