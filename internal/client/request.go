@@ -93,15 +93,18 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 	if stallTimeout > c.getFirstStallTimeout() && c.config.AttemptLimit == 0 && !message.isForCache {
 		go c.searchDuringSilence(searchContext, address, timer)
 	}
-	var handshakeTime, connectionTime time.Time
+	var connectionTime time.Time
+	var handshakeTime atomic.Pointer[time.Time]
 	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		// A dial continues after the attempt has got another connection, or has ended.
 		TLSHandshakeStart: func() {
-			handshakeTime = time.Now()
-			timer.restartTimeout()
+			if handshakeTime.Store(new(time.Now())); !hasConnection.Load() {
+				timer.restartTimeout()
+			}
 		},
-		TLSHandshakeDone: func(_ tls.ConnectionState, err error) { // This is also called after the attempt has ended.
+		TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
 			if err == nil {
-				c.silence.addSample(time.Since(handshakeTime))
+				c.silence.addSample(time.Since(*handshakeTime.Load()))
 			}
 		},
 		GotConn: func(httptrace.GotConnInfo) {
@@ -118,8 +121,8 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 			}
 			// An absent header means 0.
 			intervalSeconds, _ := strconv.ParseFloat(header.Get(protocol.HeaderHeartbeatSeconds), 64)
-			if timer.restartAfter(protocol.ConvertSeconds(min(max(intervalSeconds, 0), maximumStallTimeout.Seconds()))); message.contentSize > 0 { // Another server would need the whole upload, so it keeps its whole timeout once it has begun.
-				endSearch()
+			if timer.restartAfter(protocol.ConvertSeconds(min(max(intervalSeconds, 0), maximumStallTimeout.Seconds()))); message.contentSize > 0 {
+				endSearch() // Another server would need the whole upload, so it keeps its whole timeout once it has begun.
 			}
 			return nil
 		},
