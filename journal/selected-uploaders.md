@@ -36,6 +36,9 @@ and its period could coincide with the partition period, so that a member would 
 | Select as many more as the most members that were late in one of the last 8 rounds | built first. One round that met its timeout by 0.1 s added 8 uploads to a quorum of 24, and 19% of the bytes were stale |
 | **One more for each member that has missed a timeout, and as many as substitutes had to send in two of the last 16 rounds** | chosen. A member that is only just late arrives before any substitute, and so adds nothing. Rounds in which most were late do not count, because more uploads would add to an overload |
 
+**A wrong guess:** that the timeout alone should call them. At the reference on three stores with 1 Gbit/s, the stores' links were full at the timeout, the substitutes added to that, and 32 to 39% of the bytes were stale.
+The call now waits while 2% of the quorum arrives in each tenth of the length, and up to twice the timeout while most updates are missing.
+
 With 400 members in the state machine's tests, over 90% of the uploads are saved without failures, with 1% failing, and with a tenth falling silent. The last case needs substitutes in at most 2 of 50 rounds, the others in none.
 
 ## The timeout

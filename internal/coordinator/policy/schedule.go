@@ -23,6 +23,9 @@ const (
 	timeoutPercent = 110
 	// latestTimeoutPercent of the deadline leaves the rest to the uploads of substitutes.
 	latestTimeoutPercent = 90
+	// Updates flow if flowPercent of the quorum arrives between two checks of the progress.
+	flowPercent           = 2
+	shortestCheckInterval = 100 * time.Millisecond
 	// leadTimePercent covers the variation of a lead time, and the delay of the view.
 	leadTimePercent = 150
 	// A minority's lead times extend the timeout up to minorityTimeoutLimit, or up to leadTimeSpread times the median.
@@ -35,7 +38,7 @@ const (
 // scheduleRound sets the target time and the timeout of next, and selects its uploaders.
 func scheduleRound(run *round.Run, next *round.Round) {
 	settings, leadTimes, uploadSize := run.Settings, run.LeadTimes, int64(next.Descriptor.Plan.ByteLimit)
-	latestTimeout := next.GetDeadline() * latestTimeoutPercent / 100
+	latestTimeout := getLatestTimeout(next)
 	length := min(protocol.ConvertSeconds(next.Descriptor.RoundSeconds), (latestTimeout-next.Elapsed)*100/timeoutPercent)
 	untilTarget := length
 	next.Uploaders = selectUploaders(run, next)
@@ -125,12 +128,32 @@ func listQueue(run *round.Run, next *round.Round) []queueEntry {
 	return append(present, absent...)
 }
 
-// GetNextEvent returns the elapsed time from which a tick does more than advance the time of the open round.
+// GetNextEvent returns the elapsed time from which a tick does more than advance the time of the open round. From one
+// interval before the timeout until substitutes are called, the leader checks the progress in each interval.
 func GetNextEvent(run *round.Run) time.Duration {
-	if run.Round.HasTimedOut() {
+	uploaders, interval := run.Round.Uploaders, protocol.ConvertSeconds(run.Round.Descriptor.RoundSeconds)*(timeoutPercent-100)/100
+	switch {
+	case uploaders.CallsSubstitutes || uploaders.Timeout == 0: // A round of an earlier format has no selection.
 		return run.Round.GetDeadline()
+	case uploaders.SpareCount == 0 || (uploaders.CheckTime > 0 && !run.Round.HasTimedOut()):
+		return uploaders.Timeout
+	case uploaders.CheckTime == 0:
+		return max(0, uploaders.Timeout-interval)
 	}
-	return run.Round.Uploaders.Timeout
+	return min(uploaders.CheckTime+max(interval, shortestCheckInterval), getLatestTimeout(run.Round))
+}
+
+func getLatestTimeout(current *round.Round) time.Duration {
+	return current.GetDeadline() * latestTimeoutPercent / 100
+}
+
+// isCongested reports whether the servers rather than the members seem to delay a round, so that substitutes would only
+// add to the load: updates still flow, or most are missing. A quorum without spares is too small to congest them.
+func isCongested(current *round.Round, elapsed time.Duration) bool {
+	uploaders, arrivedCount, quorumCount := current.Uploaders, current.CountArrivedUpdates(), current.Descriptor.QuorumCount
+	isFlowing := 100*(arrivedCount-uploaders.CheckedCount) >= flowPercent*quorumCount
+	isMostMissing := 2*arrivedCount < quorumCount && elapsed < 2*uploaders.Timeout
+	return uploaders.SpareCount > 0 && elapsed < getLatestTimeout(current) && (isFlowing || isMostMissing)
 }
 
 // PlanTick returns the tick of the open round at the elapsed time.
@@ -145,7 +168,10 @@ func PlanTick(run *round.Run, elapsed time.Duration) *round.Tick {
 	if run.Round.HasTimedOut() { // From then on, a round without a quorum in contact only waits.
 		requiredCount = run.Round.Descriptor.QuorumCount
 	}
-	return &round.Tick{Run: run.ID, Round: run.Round.Descriptor.Round, Elapsed: elapsed, IsIdle: presentCount < requiredCount}
+	tick := &round.Tick{Run: run.ID, Round: run.Round.Descriptor.Round, Elapsed: elapsed, IsIdle: presentCount < requiredCount}
+	tick.ChecksProgress = elapsed >= GetNextEvent(run)
+	tick.CallsSubstitutes = tick.ChecksProgress && elapsed >= run.Round.Uploaders.Timeout && !isCongested(run.Round, elapsed)
+	return tick
 }
 
 // GetPreparationTimeout returns how long a minority of preparing members can delay first, which is round 1.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
@@ -27,9 +28,10 @@ func (c *consortium) listUploaders() []uint32 {
 func (c *consortium) runObedientRound(isFailing func(member uint32) bool) (uploadCount int, hasSubstitutes bool) {
 	current := c.run.Round
 	uploaders := slices.DeleteFunc(c.listUploaders(), isFailing)
-	if c.submitUpdates(uploaders, 0); !current.Closed {
-		c.commitTick(current.Uploaders.Timeout)
+	for c.submitUpdates(uploaders, 0); !current.Closed && !current.Uploaders.CallsSubstitutes; {
+		c.commitTick(policy.GetNextEvent(c.run))
 	}
+	require.LessOrEqual(c.t, current.Elapsed, current.Uploaders.Timeout)
 	if hasSubstitutes = !current.Closed; hasSubstitutes {
 		uploaders = append(uploaders, slices.DeleteFunc(c.listUploaders(), isFailing)...)
 		c.submitUpdates(uploaders, 0)
@@ -85,6 +87,35 @@ func TestSubstitutesAreCalledOnceTooFewSelectedMembersRemain(t *testing.T) {
 	c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: selected[3:4]}})
 	require.Len(t, c.listUploaders(), 100)
 	require.NotEqual(t, tag, c.state.ComputeViewTag())
+}
+
+func TestSubstitutesAreNotCalledWhileCongestedServersTakeUpdates(t *testing.T) {
+	for name, test := range map[string]struct {
+		// One update arrives in each interval from startShare of the timeout on, until arrivalCount have.
+		startShare, intervalShare float64
+		arrivalCount              int
+		expectedCallShare         float64
+	}{
+		"a third of the needed capacity": {0.3, 3.0 / 240, 240, 0},
+		"all uploads end late together":  {1.9, 0, 240, 0},
+		"the flow ends below the quorum": {0.3, 1.0 / 240, 200, 1.27},
+		"a trickle":                      {0, 0.05, 240, 2},
+	} {
+		c := newConsortium(t, 400)
+		c.openRound()
+		c.trainRound(time.Second)
+		current, selected, callShare := c.run.Round, c.listUploaders(), 0.0
+		for index := 0; !current.Closed && callShare == 0; {
+			arrivalTime := time.Duration((test.startShare + float64(index)*test.intervalShare) * float64(current.Uploaders.Timeout))
+			if index < test.arrivalCount && arrivalTime < policy.GetNextEvent(c.run) {
+				c.submitUpdates(selected[index:index+1], 0)
+				index++
+			} else if c.commitTick(policy.GetNextEvent(c.run)); current.Uploaders.CallsSubstitutes {
+				callShare = current.Elapsed.Seconds() / current.Uploaders.Timeout.Seconds()
+			}
+		}
+		require.InDelta(t, test.expectedCallShare, callShare, 0.1, name)
+	}
 }
 
 func TestSelectionOf4000MembersAddsUnder2500BytesToTheLog(t *testing.T) {

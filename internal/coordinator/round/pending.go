@@ -40,7 +40,7 @@ func (r *Round) countMissing(isCounted func(PendingUpdate) bool) int {
 // countFreeSlots returns how many slots of the quorum the arriving update of member competes for or, for member 0, a pending one.
 func (r *Round) countFreeSlots(member uint32) int {
 	priorityCount := r.Uploaders.countPrioritySlots(member)
-	if member != 0 && r.HasTimedOut() && r.countArrivedUpdates()+1 >= r.Descriptor.QuorumCount { // This update ends the priority.
+	if member != 0 && r.HasTimedOut() && r.CountArrivedUpdates()+1 >= r.Descriptor.QuorumCount { // This update ends the priority.
 		priorityCount = 0
 	}
 	count := r.Descriptor.QuorumCount - len(r.Saved) - priorityCount
@@ -62,7 +62,7 @@ func (r *Run) settleUpdates() {
 	if round == nil || round.Closed {
 		return
 	}
-	if round.Elapsed >= round.GetDeadline() || (round.HasTimedOut() && round.countArrivedUpdates() >= round.Descriptor.QuorumCount) {
+	if round.Elapsed >= round.GetDeadline() || (round.HasTimedOut() && round.CountArrivedUpdates() >= round.Descriptor.QuorumCount) {
 		r.endPriority()
 	}
 	if len(round.Saved) == 0 || round.countFreeSlots(0) > 0 {

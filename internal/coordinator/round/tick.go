@@ -12,6 +12,9 @@ type Tick struct {
 	Run     protocol.RunID `json:"run"`
 	Round   uint32         `json:"round"`
 	Elapsed time.Duration  `json:"elapsed"`
+	// ChecksProgress records the count of updates, from which the leader decides on a later CallsSubstitutes.
+	ChecksProgress   bool `json:"checks_progress,omitzero"`
+	CallsSubstitutes bool `json:"calls_substitutes,omitzero"`
 	// IsIdle adds the time since the previous tick to Round.IdleTime.
 	IsIdle bool `json:"is_idle,omitzero"`
 }
@@ -27,9 +30,14 @@ func (c *Tick) computeDecision(s *State, _ *Command) (decision, error) {
 		}
 		// This uses the state before the tick, so that an update that was sent at the timeout still counts.
 		closesEmpty := run.isMinimumUnreachable()
-		missingCount := round.Descriptor.QuorumCount - round.countArrivedUpdates()
-		if !round.HasTimedOut() && c.Elapsed >= round.Uploaders.Timeout && 2*missingCount <= round.Descriptor.QuorumCount {
-			round.Uploaders.MissingCount = max(0, missingCount)
+		uploaders, missingCount := &round.Uploaders, round.Descriptor.QuorumCount-round.CountArrivedUpdates()
+		if c.ChecksProgress {
+			uploaders.CheckTime, uploaders.CheckedCount = c.Elapsed, round.CountArrivedUpdates()
+		}
+		if c.CallsSubstitutes && !uploaders.CallsSubstitutes {
+			if uploaders.CallsSubstitutes = true; 2*missingCount <= round.Descriptor.QuorumCount {
+				uploaders.MissingCount = max(0, missingCount)
+			}
 		}
 		round.Elapsed = c.Elapsed
 		run.settleUpdates()

@@ -19,11 +19,15 @@ type Uploaders struct {
 	Overdue  MemberSet `json:"overdue,omitempty"`
 	// SpareCount members of Behind may miss the quorum, so that a few late updates delay no round.
 	SpareCount int `json:"spare_count,omitzero"`
-	// Timeout is the elapsed time from which no member is on standby, and any quorum of updates closes the round.
+	// Timeout is the elapsed time from which any quorum of updates closes the round.
 	Timeout time.Duration `json:"timeout,omitzero"`
 	// TargetSpread is the time before Round.Target over which the members' own targets are spread.
 	TargetSpread time.Duration `json:"target_spread,omitzero"`
-	// MissingCount updates of the quorum were missing at Timeout, and substitutes have sent SubstituteCount of them. Both
+	// CallsSubstitutes ends every standby. CheckedCount updates had arrived at CheckTime, when the leader last considered that.
+	CallsSubstitutes bool          `json:"calls_substitutes,omitzero"`
+	CheckTime        time.Duration `json:"check_time,omitzero"`
+	CheckedCount     int           `json:"checked_count,omitzero"`
+	// MissingCount updates of the quorum were missing at the call, and substitutes have sent SubstituteCount of them. Both
 	// are 0 if most were missing, which more selected members would not have prevented.
 	MissingCount    int `json:"missing_count,omitzero"`
 	SubstituteCount int `json:"substitute_count,omitzero"`
@@ -58,7 +62,8 @@ func (r *Round) getMemberTarget(member uint32) time.Duration {
 // HasTimedOut reports whether the committed time has reached Uploaders.Timeout.
 func (r *Round) HasTimedOut() bool { return r.Elapsed >= r.Uploaders.Timeout }
 
-func (r *Round) countArrivedUpdates() int { return len(r.Saved) + len(r.Pending) }
+// CountArrivedUpdates returns the number of saved and pending updates.
+func (r *Round) CountArrivedUpdates() int { return len(r.Saved) + len(r.Pending) }
 
 func (r *Round) hasArrived(member uint32) bool {
 	_, isSaved := r.Saved[member]
@@ -69,7 +74,7 @@ func (r *Round) hasArrived(member uint32) bool {
 // needsSubstitutes reports whether the selected members are late, or too few to complete the round.
 func (r *Round) needsSubstitutes() bool {
 	selectedCount := r.Uploaders.Selected.CountMembers()
-	return r.HasTimedOut() || r.countArrivedUpdates()+selectedCount < r.Descriptor.QuorumCount || selectedCount < r.countMissingUpdates()
+	return r.Uploaders.CallsSubstitutes || r.CountArrivedUpdates()+selectedCount < r.Descriptor.QuorumCount || selectedCount < r.countMissingUpdates()
 }
 
 // isOnStandby reports whether the open round does not need the update of member.

@@ -92,7 +92,7 @@ func (s *State) closeWithoutDecliners(run *Run) {
 		return
 	}
 	quorumCount, _ := run.Settings.ComputeQuorum(remainingCount)
-	if round.HasTimedOut() && round.countArrivedUpdates() >= quorumCount {
+	if round.HasTimedOut() && round.CountArrivedUpdates() >= quorumCount {
 		run.endPriority()
 		run.settleUpdates()
 	}

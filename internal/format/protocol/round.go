@@ -112,7 +112,7 @@ type MemberView struct {
 	Weight         uint32 `json:"weight"`
 	LastSavedRound uint32 `json:"last_saved_round"`
 	// IsStandby is true while the open round does not need the member's update. It can become false, with a new Tag.
-	// HoldSeconds is the longest time until then.
+	// HoldSeconds is the time until the round's timeout.
 	IsStandby   bool    `json:"standby,omitzero"`
 	HoldSeconds float64 `json:"hold_seconds"`
 	// NormBound is the largest L2 norm of the member's saved update, which exceeds Plan.NormBound at a low Weight.
