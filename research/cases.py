@@ -11,12 +11,19 @@ COMMON_FLAGS = "data=cuad.jsonl.xz base-model=distilbert/distilgpt2 rank=32 prec
 LEGAL_FLAGS = "data=legal.jsonl sequence-length=128 size-spread=4"
 PYTHIA_FLAGS = f"{LEGAL_FLAGS} base-model=EleutherAI/pythia-14m precision=float32"
 # Members do not run out of data, and the simulator's clock decides their steps.
-TIMED_WORKLOADS = {
+SPEEDUP_WORKLOADS = {
     "quick": f"{PYTHIA_FLAGS} members=100 step-seconds=3.75 duration-seconds=3680",
     "scale": f"{PYTHIA_FLAGS} members=400 step-seconds=3.75 duration-seconds=5520",
     "long": f"{PYTHIA_FLAGS} members=40 step-seconds=3.75 duration-seconds=27600",
     "tokens": f"{PYTHIA_FLAGS} members=16 batch-size=8 step-seconds=0.9375 duration-seconds=2232",
     "wide": f"{LEGAL_FLAGS} members=100 step-seconds=7.5 duration-seconds=3680",
+}
+TIMED_WORKLOADS = {
+    **SPEEDUP_WORKLOADS,
+    # A third of this duration has over 5,000 rounds.
+    "many-rounds": f"{PYTHIA_FLAGS} members=16 step-seconds=3.75 duration-seconds=108000",
+    "ten-minutes": f"{PYTHIA_FLAGS} members=16 step-seconds=3.75 duration-seconds=12000 "
+    "local-steps=150 set=training_seconds=590",
 }
 WORKLOADS = {
     **TIMED_WORKLOADS,

@@ -6,7 +6,7 @@ import statistics
 from pathlib import Path
 from typing import Any
 
-from research.cases import RESULTS_DIRECTORY, TIMED_WORKLOADS, WORKLOADS, Case, Results, read_results
+from research.cases import RESULTS_DIRECTORY, SPEEDUP_WORKLOADS, TIMED_WORKLOADS, WORKLOADS, Case, Results, read_results
 from research.search import SEEDS, get_stages, get_validation_losses, list_edges
 
 # A larger difference between two runs means another split, tokenization or precision.
@@ -129,7 +129,7 @@ def create_column(results: Results, workload: str) -> dict[str, str]:
         times = find_times(results, workload)
         column |= {f"Time of {name}": f"{time.seconds:,.0f} s{time.note}" for name, time in times.items()}
         column |= {f"Speedup over {name}": f"{speedup:.2f}" for name, speedup in compute_speedups(times).items()}
-    for baseline in ("diloco", "dense-whitened", "dense"):
+    for baseline in ("diloco", "centralized", "dense-whitened", "dense"):
         rows = get_rows(results, find_tuned_case(results, workload, baseline))
         column[f"Against `{baseline}` at equal tokens"] = format_ratio(
             find_equal_token_run(results, workload, rows), rows
@@ -183,7 +183,7 @@ def print_report() -> None:
         columns = [create_column(results, workload) for workload in workloads]
         names = dict.fromkeys(name for column in columns for name, cell in column.items() if cell)
         print_table(["", *workloads], [[name, *(column.get(name, "") for column in columns)] for name in names])
-    speedups = [compute_speedups(find_times(results, workload)) for workload in TIMED_WORKLOADS]
+    speedups = [compute_speedups(find_times(results, workload)) for workload in SPEEDUP_WORKLOADS]
     for name in speedups[0]:
         if all(name in item for item in speedups):
             print(f"Geometric mean speedup over {name}: {statistics.geometric_mean(x[name] for x in speedups):.2f}\n")

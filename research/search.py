@@ -25,8 +25,9 @@ GRIDS: dict[str, list[float]] = {
     "baseline-adam-beta1": [0, 0.5, 0.8, 0.9],
     "local-steps": [1, 2, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128],
     "baseline-own-delta-factor": [0, 0.5, 1, 1.5, 2, 3],
+    "baseline-batch-size": [1, 2, 4, 8, 16, 32, 64],
 }
-RATE, STEP, MOMENTUM, ANNEAL, WARMUP, _, BETA1, LOCAL_STEPS, OWN_DELTA = GRIDS
+RATE, STEP, MOMENTUM, ANNEAL, WARMUP, _, BETA1, LOCAL_STEPS, OWN_DELTA, BATCH_SIZE = GRIDS
 # The settings of a stage are searched once those of the stage before are bracketed.
 # dense-whitened takes the schedule of dense averaging.
 STAGES = {
@@ -34,10 +35,24 @@ STAGES = {
     "diloco": ([RATE, STEP, MOMENTUM], [ANNEAL, WARMUP]),
     "dense-whitened": ([RATE, STEP], []),
 }
-# On the clock, the round length is a setting too. These searches continue from the results, which were begun by hand.
+# On the clock, the round length is a setting too.
 TIMED_STAGES = {
     "diloco": ([RATE, STEP, MOMENTUM, LOCAL_STEPS], [ANNEAL, WARMUP, BETA1]),
     "diloco-overlap": ([RATE, STEP, MOMENTUM, LOCAL_STEPS, OWN_DELTA], [ANNEAL, WARMUP, BETA1]),
+    "centralized": ([RATE, BATCH_SIZE], [ANNEAL]),
+}
+# The first case of each search on the clock that was not begun by hand.
+INITIAL_DILOCO_FLAGS = f"{RATE}=0.00047 {STEP}=1.15 {MOMENTUM}=0.78 {ANNEAL}=0.4 {WARMUP}=1 {BETA1}=0.8"
+INITIAL_CENTRALIZED_FLAGS = f"{RATE}=0.001 {BATCH_SIZE}=8 {ANNEAL}=0.7"
+# About the tokens of a run that lasts a third of the workload's duration.
+CENTRALIZED_TOKENS = {"quick": 2.15e6, "scale": 12.9e6, "long": 6.4e6, "tokens": 6.8e6, "many-rounds": 10e6}
+INITIAL_TIMED_FLAGS = {
+    ("many-rounds", "diloco"): f"{INITIAL_DILOCO_FLAGS} {LOCAL_STEPS}=32",
+    ("ten-minutes", "diloco"): INITIAL_DILOCO_FLAGS,
+    **{
+        (workload, "centralized"): f"{INITIAL_CENTRALIZED_FLAGS} baseline-tokens={token_count:.0f}"
+        for workload, token_count in CENTRALIZED_TOKENS.items()
+    },
 }
 # One case for each baseline of STAGES, in the order of GRIDS.
 INITIAL_SETTINGS: dict[str, list[tuple[float, ...]]] = {
@@ -53,6 +68,8 @@ INITIAL_SETTINGS: dict[str, list[tuple[float, ...]]] = {
 
 def get_stages(workload: str) -> dict[str, tuple[list[str], list[str]]]:
     """Returns the searched settings of each of the workload's baselines."""
+    if workload == "ten-minutes":  # Its round length is given.
+        return {"diloco": STAGES["diloco"]}
     return TIMED_STAGES if workload in TIMED_WORKLOADS else STAGES
 
 
@@ -113,7 +130,8 @@ def list_next_cases(results: Results, workload: str, baseline: str) -> list[Case
     """Returns the cases of one search that can run next, independently of each other."""
     losses = get_validation_losses(results, workload, baseline)
     if not losses and workload in TIMED_WORKLOADS:
-        return []
+        flags = INITIAL_TIMED_FLAGS.get((workload, baseline))
+        return [Case.from_text(f"{workload} baseline={baseline} seed={TUNING_SEED} {flags}")] if flags else []
     if not losses:
         values = INITIAL_SETTINGS[workload][list(STAGES).index(baseline)]
         flags = " ".join(f"{name}={value}" for name, value in zip(GRIDS, values, strict=False))
@@ -135,7 +153,8 @@ def print_next_cases() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--results", type=Path, default=RESULTS_DIRECTORY / "baselines.jsonl")
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
-    parser.add_argument("--baselines", nargs="+", choices=STAGES, default=list(STAGES))
+    baselines = list(STAGES | TIMED_STAGES)
+    parser.add_argument("--baselines", nargs="+", choices=baselines, default=baselines)
     arguments = parser.parse_args()
     results = read_results([arguments.results] if arguments.results.exists() else [])
     for workload, baseline in itertools.product(arguments.workloads, arguments.baselines):

@@ -30,6 +30,14 @@ def test_search_finds_the_optimum_without_a_test_loss():
     assert all(best.replace_value("seed", seed) in results for seed in SEEDS)
 
 
+def test_centralized_search_starts_by_itself_and_brackets_the_batch_size():
+    results = {}
+    while cases := list_next_cases(results, "quick", "centralized"):
+        for case in cases:
+            results[case] = {"validation_loss": 1 + abs(int(case.get_value("baseline-batch-size")) - 2)}
+    assert find_tuned_case(results, "quick", "centralized").get_value("baseline-batch-size") == "2"
+
+
 def test_duration_is_chosen_on_the_validation_split_and_checked_on_the_test_split():
     def add_rows(flags, seconds, validation_loss, test_loss, seeds=SEEDS):
         row = {"validation_loss": validation_loss, "loss": test_loss, "modeled_seconds": seconds}
