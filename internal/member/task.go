@@ -74,8 +74,6 @@ type Task struct {
 	DivergencePerToken float64 `json:"divergence_per_token"`
 	// Gain is the factor that the agent applies to the delta, including the annealing.
 	Gain float64 `json:"gain"`
-	// Anneal is the factor of that annealing. It falls from 1 towards 0.
-	Anneal float64 `json:"anneal"`
 }
 
 func formatTaskID(run protocol.RunID, round uint32, sequence uint64) string {
@@ -211,7 +209,6 @@ func (a *agent) issueTask(previousID string, mode TrainerMode) (*Task, error) {
 	task.TrainingSeconds, task.LocalSteps, task.LearningRate = trainingTime.Seconds(), view.Round.LocalSteps, view.Round.Plan.LearningRate
 	task.LocalDivergence, task.RoundChange = view.Round.Plan.LocalDivergence, view.Round.Plan.RoundChange
 	task.NoiseTokens, task.Gain = view.Round.Plan.NoiseTokens, view.Round.Plan.Gain*view.Round.Plan.Anneal
-	task.Anneal = view.Round.Plan.Anneal
 	task.Progress, task.RemainingRounds = view.Round.Progress, cmp.Or(view.Round.RemainingRounds, max(1, task.Rounds-int(task.Version)))
 	task.RosterCount = view.Round.RosterCount
 	task.OverlapSeconds = schedule.GetOverlapLimit(view.Round).Seconds()

@@ -76,12 +76,12 @@ def test_every_step_is_submitted_once_while_the_weights_follow_the_versions(cons
     assert {point["version"] for point in consortium.get_run()["losses"]} == member.losses.keys() >= {0, 5}
 
 
-def test_agent_gets_the_weight_of_repeated_data_and_gives_the_annealing(consortium, base_directory, monkeypatch):
+def test_agent_gets_the_weight_of_repeated_data_and_gives_the_progress(consortium, base_directory, monkeypatch):
     recorded, submit_delta = [], AgentClient.submit_delta
 
     def record_delta(client, task, step_count, data_weight, **fields):
         submit_delta(client, task, step_count, data_weight=data_weight, **fields)
-        recorded.append((data_weight, task.anneal))
+        recorded.append((data_weight, task.progress))
 
     monkeypatch.setattr(AgentClient, "submit_delta", record_delta)
     model = create_model(base_directory)
@@ -91,9 +91,9 @@ def test_agent_gets_the_weight_of_repeated_data_and_gives_the_annealing(consorti
                 get_output_factor(model).data += STEP_CHANGE
             current_round.epoch_count = current_round.number / 4
 
-    data_weights, anneals = zip(*recorded, strict=True)
+    data_weights, progresses = zip(*recorded, strict=True)
     assert data_weights == pytest.approx([1] * 4 + [1 / 3] * 4)
-    assert anneals == pytest.approx([min(1, (1 - index / 8) / 0.6) for index in range(8)])
+    assert progresses == pytest.approx([index / 8 for index in range(8)])
 
 
 def read_scheduled_time():

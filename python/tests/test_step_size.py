@@ -165,6 +165,6 @@ def test_dominant_directions_are_damped_throughout_a_long_run(round_number, expe
     assert train_round(controller, 100, 1).shrinkage_strength == expected_strength
 
 
-def test_damping_falls_with_the_annealed_gain():
-    task = Task("", "train", "", 0, "", "", 1, 1, "", "", 1, 0, INITIAL_RATE, local_divergence=0.1, anneal=0.5)
+def test_damping_falls_with_the_progress():
+    task = Task("", "train", "", 0, "", "", 1, 1, "", "", 1, 0, INITIAL_RATE, local_divergence=0.1, progress=0.5)
     assert 0 < train_round(RateController(StepSizes.from_task(task)), 100, 1).shrinkage_strength < 0.5

@@ -18,7 +18,7 @@ type LearningSettings struct {
 	Decay float64 `json:"decay" toml:"decay"`
 	// StepAhead is the fraction of residual/gain that a member adds to the version before local training.
 	StepAhead float64 `json:"step_ahead" toml:"step_ahead"`
-	// AnnealFraction is the final fraction of the run over which the gain falls linearly to 0.
+	// AnnealFraction is the final fraction of the run over which the step size falls linearly to 0.
 	AnnealFraction float64 `json:"anneal_fraction" toml:"anneal_fraction"`
 	// LearningRate is the members' AdamW learning rate. 0 lets each member steer it.
 	LearningRate float64 `json:"learning_rate" toml:"learning_rate"`
@@ -50,7 +50,7 @@ type LearningSettings struct {
 // GetDefaultLearningSettings returns the settings of a run that the operator does not adjust.
 func GetDefaultLearningSettings() LearningSettings {
 	return LearningSettings{
-		Decay: DefaultDecay, StepAhead: 0.85, AnnealFraction: 0.6, PreviewRatio: 1.5,
+		Decay: DefaultDecay, StepAhead: 0.85, AnnealFraction: 0.9, PreviewRatio: 3,
 		StepRatio: 1.3, NormBoundRatio: 1.5, EntryBoundRatio: 4, DeltaBoundRatio: 0.85, MinimumMagnitude: 1e-9, MaximumMagnitude: 100,
 	}
 }

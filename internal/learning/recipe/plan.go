@@ -88,8 +88,9 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	}
 	plan.EntryLimit, plan.ByteLimit = computeUploadLimits(settings, input.ParameterCount, period)
 	setStepSizes(&plan, settings, state, input)
-	setAnnealing(&plan, settings, input)
-	plan.DeltaBound = settings.DeltaBoundRatio * plan.Anneal * state.InitialRMS * math.Sqrt(float64(input.ParameterCount))
+	anneal := computeAnnealing(settings, input)
+	applyAnnealing(&plan, anneal, input)
+	plan.DeltaBound = settings.DeltaBoundRatio * anneal * state.InitialRMS * math.Sqrt(float64(input.ParameterCount))
 
 	rootEntryCount := math.Sqrt(float64(plan.CountSelectedEntries(input.ParameterCount)))
 	magnitude := EstimateInitialMagnitude(plan)

@@ -45,14 +45,21 @@ func TestEveryPartitionIsAdmittedOncePerPeriod(t *testing.T) {
 	require.Zero(t, PlanRound(settings, calibrated, createInput(400, 0)).PartitionPeriod, "a dense update needs all partitions")
 }
 
-func TestAnnealingShrinksTheGainAndTheDeltaBound(t *testing.T) {
-	input := createInput(20, 0.1)
-	first := PlanRound(GetDefaultSettings(), State{InitialRMS: 0.01}, input)
+func TestAnnealingShrinksThePlannedChangeOrElseTheGain(t *testing.T) {
+	settings, input := GetDefaultSettings(), createInput(20, 0.1)
+	settings.AnnealFraction = 0.6
+	constant := settings
+	constant.AnnealFraction = 0
 	for trainedRoundCount, expected := range map[int]float64{0: 1, 24: 1, 42: 0.5, 59: 1.0 / 36} {
 		input.TrainedRoundCount, input.Progress = trainedRoundCount, float64(trainedRoundCount)/60
-		plan := PlanRound(GetDefaultSettings(), State{InitialRMS: 0.01}, input)
-		require.InEpsilon(t, expected, plan.Anneal, 1e-9)
-		require.InEpsilon(t, expected*first.DeltaBound, plan.DeltaBound, 1e-9)
+		plan, full := PlanRound(settings, State{InitialRMS: 0.01}, input), PlanRound(constant, State{InitialRMS: 0.01}, input)
+		require.InEpsilonSlice(t, []float64{expected, full.LearningRate, expected * full.DeltaBound},
+			[]float64{plan.Anneal, plan.LearningRate, plan.DeltaBound}, 1e-9)
+
+		plan, full = PlanRound(settings, calibrated, input), PlanRound(constant, calibrated, input)
+		require.InEpsilonSlice(t, []float64{1, expected * full.RoundChange, expected * full.LearningRate, expected * full.DeltaBound},
+			[]float64{plan.Anneal, plan.RoundChange, plan.LearningRate, plan.DeltaBound}, 1e-9)
+		require.InEpsilon(t, expected*expected*full.LocalDivergence, plan.LocalDivergence, 1e-9)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-// journal/one-step-size-rule.md has the measurements behind these values.
+// journal/one-step-size-rule.md and delay-limits-the-step.md have the measurements behind these values.
 const (
 	// fullGain suits defaultCompression, decay 1 and gainMemberCount members. Beyond it the sharpest directions oscillate,
 	// and sooner with fewer members, whose noise excites them.
@@ -20,7 +20,9 @@ const (
 
 	// referenceChange is the gain times Plan.RoundChange in a run with as many rounds as members. More members average
 	// more noise away, and more rounds add more of it up.
-	referenceChange, changeExponent = 0.024, 0.22
+	referenceChange, changeExponent = 0.036, 0.22
+	// Below gainMemberCount, the change also falls with this power of the member count, to minimumChangeShare.
+	smallRosterExponent, minimumChangeShare = 0.3, 0.75
 	// noiseTokensPerParameter is the size of the run, over all members and rounds, that gets half the squared change.
 	// A delta from maximumNoiseTokens gets at least that, because the directions that matter do not grow with the adapter.
 	noiseTokensPerParameter, maximumNoiseTokens = 1.5, 1024.0
@@ -60,7 +62,8 @@ func setStepSizes(p *Plan, settings Settings, state State, input RoundInput) {
 			p.Decay = privateDecay
 		}
 	default:
-		p.RoundChange = referenceChange / gain * math.Pow(memberCount/roundCount, changeExponent)
+		share := clampValue(math.Pow(memberCount/gainMemberCount, smallRosterExponent), minimumChangeShare, 1)
+		p.RoundChange = share * referenceChange / gain * math.Pow(memberCount/roundCount, changeExponent)
 		p.NoiseTokens = min(maximumNoiseTokens, noiseTokensPerParameter*float64(input.ParameterCount)/(memberCount*roundCount))
 		p.LocalDivergence = cmp.Or(settings.LocalDivergence, plannedLocalDivergence)
 		p.LearningRate = p.RoundChange // This is the size of one step of AdamW.
@@ -71,14 +74,24 @@ func setStepSizes(p *Plan, settings Settings, state State, input RoundInput) {
 
 func compensateDecay(decay float64) float64 { return math.Sqrt(1 + decayCompensation*(1-decay)) }
 
-// setAnnealing lowers the factor of new deltas linearly to 0. Unless the operator keeps all gradient mass, the waiting
-// residual shrinks alike, or the last versions would move by what it took in many rounds earlier.
-func setAnnealing(p *Plan, settings Settings, input RoundInput) {
-	if p.Anneal = 1; 1-input.Progress < settings.AnnealFraction {
-		p.Anneal = min(1, max(1-input.Progress, 0.5/float64(input.TotalRoundCount))/settings.AnnealFraction)
-		if remainingCount := float64(max(1, input.TotalRoundCount-input.TrainedRoundCount)); p.Decay < 1 {
-			p.Decay *= remainingCount / (remainingCount + roundsPerSave)
-		}
+// computeAnnealing returns the factor of the step size, which falls linearly to 0 over the last AnnealFraction of the run.
+func computeAnnealing(settings Settings, input RoundInput) float64 {
+	if 1-input.Progress >= settings.AnnealFraction {
+		return 1
+	}
+	return min(1, max(1-input.Progress, 0.5/float64(input.TotalRoundCount))/settings.AnnealFraction)
+}
+
+// applyAnnealing scales the planned change, so that the members' own steps shrink too, or else their deltas. Unless the
+// operator keeps all gradient mass, the waiting residual shrinks alike, or the last versions would move by what it took
+// in many rounds earlier.
+func applyAnnealing(p *Plan, anneal float64, input RoundInput) {
+	if p.Anneal = anneal; p.RoundChange > 0 {
+		p.Anneal, p.RoundChange, p.LearningRate = 1, anneal*p.RoundChange, anneal*p.LearningRate
+		p.LocalDivergence *= anneal * anneal // It is quadratic in the change, and sets the rate of some runs.
+	}
+	if remainingCount := float64(max(1, input.TotalRoundCount-input.TrainedRoundCount)); anneal < 1 && p.Decay < 1 {
+		p.Decay *= remainingCount / (remainingCount + roundsPerSave)
 	}
 }
 

@@ -75,5 +75,5 @@ func TestAShortRunReachesTheFullGainAndBoundsItsNoiseTokens(t *testing.T) {
 func TestAnnealingOverLessThanARoundDoesNotRaiseTheStep(t *testing.T) {
 	settings, input := GetDefaultSettings(), createInput(12, 0.1)
 	settings.AnnealFraction, input.Progress, input.TotalRoundCount = 0.01, 0.995, 10
-	require.InDelta(t, 1, PlanRound(settings, calibrated, input).Anneal, 0)
+	require.InDelta(t, 1, computeAnnealing(settings, input), 0)
 }

@@ -73,7 +73,6 @@ class Task:
     remaining_rounds: int = 0
     roster_count: int = 0
     privacy: dict[str, float] | None = None
-    anneal: float = 1
     standby: bool = False
     is_preview: bool = False
 

@@ -10,7 +10,7 @@ from collections.abc import Iterable
 import torch
 
 # A direction with this many times the mean squared singular value keeps about half of its size.
-HALVING_RATIO = 6.0
+HALVING_RATIO = 5.0
 # The cost per value grows with the shorter side, so whole layers and larger ranks stay unchanged.
 MAXIMUM_RANK = 256
 

@@ -20,7 +20,7 @@ DAMPING, MAXIMUM_CORRECTION = 0.4, 4.0
 MEASUREMENT_RATIO, MEASUREMENT_INTERVAL = 4, 64
 # The divergence saturates, so a change that is scaled by less than this is measured again, a few times at most.
 UNVERIFIED_FACTOR, MEASUREMENT_ATTEMPT_COUNT = 0.5, 4
-# Shrinkage is biased, and lower gains oscillate less, so its strength is this power of the annealing.
+# Shrinkage is biased, and annealed steps oscillate less, so its strength is this power of the run's remaining share.
 SHRINKAGE_EXPONENT = 2
 # A round counts as at most this many passes over the data, so that a member with very little of it still learns.
 MAXIMUM_EPOCHS_PER_ROUND = 0.25
@@ -66,7 +66,7 @@ class StepSizes:
     round: int = 0
     remaining_rounds: int = 1
     roster_count: int = 1
-    anneal: float = 1
+    progress: float = 0
 
     @property
     def has_shrinkage(self) -> bool:
@@ -82,7 +82,7 @@ class StepSizes:
         trained_round_count = task.rounds - task.remaining_rounds
         number = trained_round_count + 1 if task.rounds and 0 <= trained_round_count < task.round else task.round
         sizes = task.learning_rate, task.local_divergence, task.round_change, task.noise_tokens
-        return cls(*sizes, number, max(1, task.remaining_rounds), task.roster_count, task.anneal)
+        return cls(*sizes, number, max(1, task.remaining_rounds), task.roster_count, task.progress)
 
 
 @dataclasses.dataclass
@@ -126,7 +126,7 @@ class RateController:
             correction = self._limit_change(change, max(1, step_count), 1)
             self.relative_rate *= min(MAXIMUM_CORRECTION, correction) ** DAMPING
             if self.sizes.has_shrinkage:
-                change.shrink_singular_values(self.sizes.anneal**SHRINKAGE_EXPONENT)
+                change.shrink_singular_values((1 - self.sizes.progress) ** SHRINKAGE_EXPONENT)
             self.data_weight = self._compute_data_weight(epoch_count)
             if self.data_weight < 1:
                 change.scale_values(self.data_weight)
