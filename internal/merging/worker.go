@@ -13,7 +13,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"sparsemerge/internal/client"
@@ -47,8 +46,7 @@ type Worker struct {
 	// ListCoordinators returns their addresses, the nearest first. A process without a store reads from the nearest's replica.
 	ListCoordinators func() []string
 
-	hedger       client.Hedger
-	partitioning atomic.Pointer[codec.Partitioning]
+	hedger client.Hedger
 }
 
 type sliceRequest struct {
@@ -58,13 +56,11 @@ type sliceRequest struct {
 	CountsEntries bool `json:"counts_entries,omitzero"`
 }
 
-// GetPartitioning validates assignment. It keeps the last result, because the parameter count changes only between runs.
-func (w *Worker) GetPartitioning(assignment shard.Assignment) (partitioning *codec.Partitioning, err error) {
-	if partitioning = w.partitioning.Load(); partitioning == nil || partitioning.GetParameterCount() != assignment.ParameterCount {
-		if partitioning, err = codec.NewPartitioning(assignment.ParameterCount); err != nil {
-			return nil, err
-		}
-		w.partitioning.Store(partitioning)
+// GetPartitioning validates assignment.
+func (w *Worker) GetPartitioning(assignment shard.Assignment) (*codec.Partitioning, error) {
+	partitioning, err := codec.GetPartitioning(assignment.ParameterCount)
+	if err != nil {
+		return nil, err
 	}
 	return partitioning, partitioning.CheckPartitions(assignment.Partitions)
 }

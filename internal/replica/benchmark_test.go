@@ -18,7 +18,7 @@ func BenchmarkSubmit(b *testing.B) {
 	for _, workload := range []struct {
 		name                string
 		blobCount, blobSize int
-	}{{"400x500kB", 400, 500_000}, {"1x500kB", 1, 500_000}, {"1x15MB", 1, 15_000_000}, {"400x5kB", 400, 5000}} {
+	}{{"1x500kB", 1, 500_000}, {"1x15MB", 1, 15_000_000}, {"1x100MB", 1, 100_000_000}} {
 		b.Run(workload.name, func(b *testing.B) {
 			cluster := newTestCluster(b, 3)
 			cluster.retainedCount = workload.blobCount

@@ -22,10 +22,10 @@ const (
 
 	diskProbeInterval  = time.Second
 	collectionInterval = time.Second
-	// collectionGracePeriod keeps a pushed blob until the entry that refers to it arrives. Safety does not
+	// collectionGracePeriod keeps an offered blob until the entry that refers to it arrives. Safety does not
 	// depend on it: a blob that was collected too early is fetched again.
 	collectionGracePeriod = 10 * time.Second
-	// recoveryGracePeriod is longer, because the blobs of a lost log and those pushed meanwhile save transfers.
+	// recoveryGracePeriod is longer, because the blobs of a lost log and those offered meanwhile save transfers.
 	recoveryGracePeriod = 10 * time.Minute
 )
 

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,18 +18,6 @@ import (
 	"sparsemerge/internal/replica/blob"
 )
 
-// submitWithOneDistribution repeats only the command after a change of the leader, so retries add no transfer.
-func (c *testCluster) submitWithOneDistribution(id uint64, submitted Blob) error {
-	node := c.getNode(id)
-	defer node.GetStore().PinBlobs(submitted.Digest)()
-	return c.retryWhileUnavailable(func(ctx context.Context) error {
-		_, err := node.SubmitCommand(ctx, submitted.Digest[:], submitted)
-		submitted.isDistributed = new(atomic.Bool)
-		submitted.isDistributed.Store(true)
-		return err
-	})
-}
-
 func TestConcurrentSubmitsReachEveryReplicaOnce(t *testing.T) {
 	const blobCount, blobSize = 60, 200_000
 	for _, voterCount := range []uint64{1, 3, 5} {
@@ -41,7 +28,7 @@ func TestConcurrentSubmitsReachEveryReplicaOnce(t *testing.T) {
 			for index := range uint64(blobCount) {
 				submitted := newRandomBlob(blobSize)
 				names = append(names, submitted.Digest)
-				submits.Go(func() error { return cluster.submitWithOneDistribution(index%voterCount+1, submitted) })
+				submits.Go(func() error { return cluster.submitBlob(index%voterCount+1, submitted) })
 			}
 			require.NoError(t, submits.Wait())
 			for id, replica := range cluster.replicas {
@@ -287,4 +274,18 @@ func TestOpenRefusesUnsafeConfiguration(t *testing.T) {
 	nestedRuntime.RuntimeDirectory = filepath.Join(config.DataDirectory, "runtime")
 	_, err = OpenNode(nestedRuntime)
 	require.ErrorContains(t, err, "outside the data directory")
+}
+
+// A transfer reads 8 ranges of 2 MiB at a time.
+func TestBlobsOfAnyNumberOfRangesAreReplicated(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	leader, followers := cluster.findRoles()
+	var names []digest.Digest
+	for _, size := range []int{0, 2 << 20, 2<<20 + 1, 21 << 20} {
+		submitted := newRandomBlob(size)
+		require.NoError(t, cluster.submitBlob(leader, submitted))
+		names = append(names, submitted.Digest)
+	}
+	cluster.requireReplicated(followers[0], names)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"sync/atomic"
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/platform/wait"
@@ -19,16 +18,11 @@ type Blob struct {
 	Digest digest.Digest
 	// Content is nil if the blob is in the local store and pinned by the caller.
 	Content []byte
-
-	// isDistributed, set by StartDistribution, spares the first SubmitCommand a second push.
-	isDistributed *atomic.Bool
 }
 
-// StartDistribution starts to store and push a blob with content whose command is not known yet.
+// StartDistribution starts to store and offer a blob with content whose command is not known yet.
 // Pass the result to SubmitCommand within 10 s, after which the replicas delete the blob.
 func (n *Node) StartDistribution(ctx context.Context, started Blob) (Blob, error) {
-	started.isDistributed = new(atomic.Bool)
-	started.isDistributed.Store(true)
 	return started, n.transport.DistributeBlob(ctx, started.Digest, started.Content)
 }
 
@@ -51,8 +45,7 @@ func (n *Node) SubmitCommand(ctx context.Context, command []byte, blobs ...Blob)
 		return nil, err
 	}
 	for _, candidate := range blobs {
-		isDistributed := candidate.isDistributed != nil && candidate.isDistributed.Swap(false)
-		if candidate.Content != nil && !isDistributed {
+		if candidate.Content != nil { // A repetition transfers nothing that a replica has or is fetching.
 			if err := n.transport.DistributeBlob(ctx, candidate.Digest, candidate.Content); err != nil {
 				return nil, err
 			}

@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -41,9 +40,8 @@ type Intake struct {
 	streamingSlots, completeSlots *semaphore.Weighted
 	// validations leaves one core to Raft, replication and the merge. Go schedules goroutines in arrival order,
 	// so each of their steps would otherwise wait for a whole burst of validations. See journal/server-cpu.md.
-	validations  chan struct{}
-	partitioning atomic.Pointer[codec.Partitioning]
-	slots        uploadSlots
+	validations chan struct{}
+	slots       uploadSlots
 }
 
 // NewIntake returns the intake of store.
@@ -180,7 +178,7 @@ func (r *reception) receivePayload(spool *spool, terms placement.Terms) error {
 	r.endTime = time.Now()
 	r.slot.markComplete()
 
-	partitioning, err := r.intake.getPartitioning(terms.ParameterCount)
+	partitioning, err := codec.GetPartitioning(terms.ParameterCount)
 	if err != nil {
 		return err
 	}
@@ -202,16 +200,4 @@ func (r *reception) receivePayload(spool *spool, terms placement.Terms) error {
 	summary, err := protocol.CheckBounds(partitioning.WithChecksumKey(terms.ChecksumKey), terms.Plan, r.header.Weight, payload)
 	r.upload.Checksum, r.upload.EntryCount = summary.Checksum, summary.EntryCount
 	return err
-}
-
-// getPartitioning caches the partitioning, which changes only between runs.
-func (i *Intake) getPartitioning(parameterCount int) (*codec.Partitioning, error) {
-	if cached := i.partitioning.Load(); cached != nil && cached.GetParameterCount() == parameterCount {
-		return cached, nil
-	}
-	partitioning, err := codec.NewPartitioning(parameterCount)
-	if err == nil {
-		i.partitioning.Store(partitioning)
-	}
-	return partitioning, err
 }

@@ -6,6 +6,7 @@ package codec
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 )
 
 const (
@@ -43,6 +44,17 @@ type Partitioning struct {
 
 type stripeLocation struct {
 	partition, firstLocalIndex uint32
+}
+
+var lastPartitioning atomic.Pointer[Partitioning]
+
+// GetPartitioning is NewPartitioning for a server. It keeps the last result, because the parameter count changes only between runs.
+func GetPartitioning(parameterCount int) (partitioning *Partitioning, err error) {
+	if partitioning = lastPartitioning.Load(); partitioning == nil || partitioning.parameterCount != parameterCount {
+		partitioning, err = NewPartitioning(parameterCount)
+		lastPartitioning.Store(partitioning)
+	}
+	return partitioning, err
 }
 
 // NewPartitioning returns the partitioning of parameterCount indices.
