@@ -8,9 +8,11 @@
 | A new readiness in the view request | not built: it needs the leader's polls, a rule for the open round and an audit event, which a temporary withdrawal has |
 | **A temporary withdrawal with `is_away`** | chosen |
 
-Three rules of a declined run were wrong for an absence:
+Four rules of a declined run were wrong for an absence:
 
-- A decliner loses its vote. A night shift would then be the majority that selects the result, so an absent member keeps it for 16 rounds, like a silent one.
+- A decliner loses its vote. A night shift would then be the majority that selects the result, so a member keeps it while it is away. Keeping it for 16 rounds, like a silent member,
+  was wrong: those now pass in two minutes, and 2 of 5 members then decided the result. The cost is that the best version, a pause and the result need a majority of all shifts.
+- A decliner lowers a derived `minimum_updates`. With 75 of 100 members away it fell from 20 to 8, and to 4 with 87, where the sum shows most of each update. Members that are away now count in it.
 - A round with too few remaining members closes empty. Each restart of an agent in a small consortium would publish an empty version, so the round waits unless another shift could fill a new one.
 - A member may rejoin 16 times per version. In a run that waits for that member no version follows, so the limit applies to the announcement.
 

@@ -34,7 +34,7 @@ func (r *Report) checkRun() {
 	})
 	if run.IsResultUndecided && !isEvaluating && run.State == protocol.RunFinished && len(run.Losses) > 0 {
 		r.addWarning("result_undecided", SeverityWarning, "too few members have compared version %d with the start, so the run has no result yet; "+
-			"ask the members to start their trainers again, or choose a version with `sparsemerge export DIRECTORY --version N`", run.Version)
+			"ask the members to start their trainers again, suspend those that have left, or choose a version with `sparsemerge export DIRECTORY --version N`", run.Version)
 	}
 	// `run stop` publishes the open round even if it is empty.
 	if last := run.LastPublication; last != nil && last.SavedCount == 0 && run.State != protocol.RunFinished && run.State != protocol.RunRestored {
@@ -93,17 +93,20 @@ func DescribeMissingMembers(status protocol.Status) string {
 		return ""
 	}
 	run := status.Runs[len(status.Runs)-1]
-	requiredCount, activeCount := run.Settings.CountRequiredMembers(run.State == protocol.RunWaiting && run.Version == 0), 0
+	activeCount, awayCount := 0, 0
 	for _, member := range status.Members {
 		if member.State == protocol.MemberActive && !member.Withdrawn {
 			activeCount++
+		} else if member.State == protocol.MemberActive && member.Away {
+			awayCount++
 		}
 	}
+	requiredCount := run.Settings.CountRequiredMembers(activeCount+awayCount, run.State == protocol.RunWaiting && run.Version == 0)
 	if activeCount >= requiredCount || (run.State != protocol.RunWaiting && run.State != protocol.RunRunning) {
 		return ""
 	}
 	message := fmt.Sprintf("the run waits for more active members (%d); see `sparsemerge member list`", requiredCount-activeCount)
-	if slices.ContainsFunc(status.Members, func(member protocol.MemberStatus) bool { return member.Away }) {
+	if awayCount > 0 {
 		return message + ". It continues once members that are away return"
 	}
 	if activeCount == 0 && slices.ContainsFunc(status.Members, func(member protocol.MemberStatus) bool { return member.Withdrawn }) {

@@ -19,16 +19,16 @@ type Recipe func(recipe.Settings, recipe.State, recipe.RoundInput) protocol.Plan
 // PlanRound returns the round that follows the newest version of run, or nil if none may open. sinceClose is the time
 // since the previous round closed, or 0 after a pause. key is the round's random secret.
 func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, key digest.Digest, planLearning Recipe) *round.Round {
-	members := listRoster(state, run)
+	members, minimumUpdates := listRoster(state, run)
 	if members == nil || run.Paused || run.Ending != "" || run.IsComplete() {
 		return nil
 	}
 	version, settings := run.GetVersion(), run.Settings
-	quorumCount, minimumUpdates := settings.ComputeQuorum(len(members))
+	quorumCount, _ := settings.ComputeQuorum(len(members))
 	next := &round.Round{
 		Descriptor: protocol.Descriptor{
 			Run: run.ID, Round: version + 1, BaseVersion: version, BaseManifest: run.GetLastManifest(),
-			RosterCount: len(members), QuorumCount: quorumCount, DeadlineSeconds: settings.DeadlineSeconds,
+			RosterCount: len(members), QuorumCount: max(quorumCount, minimumUpdates), DeadlineSeconds: settings.DeadlineSeconds,
 			LocalSteps: settings.LocalSteps, Overlap: settings.Overlap, Privacy: settings.Privacy.GetRequirement(), Progress: run.GetProgress(),
 			HasUnequalWeights: !settings.HasEqualWeights(),
 		},

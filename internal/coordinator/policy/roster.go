@@ -12,13 +12,15 @@ import (
 // nearlyEmptyDivisor defines a nearly empty update: it has less than this fraction of the entries that a round admits.
 const nearlyEmptyDivisor = 20
 
-// listRoster returns the members of the next round, or nil if they are too few.
-func listRoster(state *round.State, run *round.Run) []*round.Member {
-	members := slices.DeleteFunc(slices.Clone(state.Members), func(member *round.Member) bool { return !run.AdmitsMember(member) })
-	if len(members) < run.Settings.CountRequiredMembers(run.GetVersion() == 0) {
-		return nil
+// listRoster returns the members of the next round, or nil if they are too few, and its minimum_updates. Members that are
+// away count towards that, or the versions of a small night shift would show most of each member's update.
+func listRoster(state *round.State, run *round.Run) (members []*round.Member, minimumUpdates int) {
+	rosterCount, availableCount, _ := state.CountRunMembers(run)
+	if rosterCount < run.Settings.CountRequiredMembers(availableCount, run.GetVersion() == 0) {
+		return nil, 0
 	}
-	return members
+	_, minimumUpdates = run.Settings.ComputeQuorum(availableCount)
+	return slices.DeleteFunc(slices.Clone(state.Members), func(member *round.Member) bool { return !run.AdmitsMember(member) }), minimumUpdates
 }
 
 // computeMinimumEntries also considers ByteLimit, which admits about one entry per byte.

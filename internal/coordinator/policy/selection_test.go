@@ -192,11 +192,11 @@ func TestReportsOfOneMemberAreBounded(t *testing.T) {
 	require.Len(t, e.run.Evaluation.Curve, 500)
 }
 
-func TestStoppedTrainersVoteForSixteenMoreRounds(t *testing.T) {
+func TestSilentTrainersVoteForSixteenMoreRoundsAndThoseThatAreAwayUntilTheyReturn(t *testing.T) {
 	for _, test := range []struct {
 		lastVersion         uint32
 		isAway, isUndecided bool
-	}{{17, false, true}, {18, false, false}, {17, true, true}, {18, true, false}} {
+	}{{17, false, true}, {18, false, false}, {17, true, true}, {18, true, true}} {
 		e, lastVersion, isUndecided := newEvaluatedRun(t, 8), test.lastVersion, test.isUndecided
 		e.trainVersions(2, computeHealthyLoss)
 		for member := uint32(5); member <= 8; member++ {

@@ -56,14 +56,15 @@ func (e *Evaluation) AddScore(member uint32, evaluation protocol.Evaluation) {
 }
 
 // isTrainer reports whether member belongs to the voters. Until an update is saved all members do, so that the first to
-// start are no majority. A member that is absent or away stays for reportWindow rounds after its last saved update.
+// start are no majority. An absent member stays for reportWindow rounds after its last saved update. One that is away
+// stays until it returns, or a minority that trains at night would select the result.
 func (r *Run) isTrainer(member *Member) bool {
 	participant := r.Participants[member.ID]
 	if member.State != protocol.MemberActive || (participant.IsWithdrawn && !participant.IsAway) {
 		return false
 	}
 	isRecent := participant.SavedCount > 0 && r.GetVersion() < participant.LastSavedRound+reportWindow
-	return r.TrainedRoundCount == 0 || isRecent || (!participant.IsAbsent && !participant.IsAway)
+	return r.TrainedRoundCount == 0 || isRecent || !participant.IsAbsent || participant.IsAway
 }
 
 func (s *State) addVoters(run *Run) {

@@ -80,15 +80,18 @@ func (r *Run) hasSavedUpdates() bool {
 	return r.TrainedRoundCount > 0 || (r.Round != nil && len(r.Round.Saved) > 0)
 }
 
-func (s *State) countRunMembers(run *Run) (availableCount, suspendedCount int) {
+// CountRunMembers returns the members that the next roster admits, those and the members that are away, and the suspended ones.
+func (s *State) CountRunMembers(run *Run) (rosterCount, availableCount, suspendedCount int) {
 	for _, member := range s.Members {
 		if member.State == protocol.MemberSuspended {
 			suspendedCount++
 		} else if run.AdmitsMember(member) {
+			rosterCount, availableCount = rosterCount+1, availableCount+1
+		} else if member.State == protocol.MemberActive && run.Participants[member.ID].IsAway {
 			availableCount++
 		}
 	}
-	return availableCount, suspendedCount
+	return rosterCount, availableCount, suspendedCount
 }
 
 // checkMinimum compares the minimum_updates that settings give for the run's members with the present one.
@@ -96,7 +99,7 @@ func (s *State) checkMinimum(run *Run, settings protocol.RunSettings) error {
 	if !run.hasSavedUpdates() {
 		return nil
 	}
-	availableCount, suspendedCount := s.countRunMembers(run)
+	_, availableCount, suspendedCount := s.CountRunMembers(run)
 	memberCount := availableCount + suspendedCount
 	_, previous := run.Settings.ComputeQuorum(memberCount)
 	switch _, next := settings.ComputeQuorum(memberCount); {

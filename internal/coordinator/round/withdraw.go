@@ -101,8 +101,8 @@ func (s *State) closeWithoutDecliners(run *Run) {
 		return
 	}
 	minimumCount := max(1, round.Descriptor.MinimumUpdates)
-	availableCount, _ := s.countRunMembers(run)
-	round.Closed = remainingCount+awayCount < minimumCount || (remainingCount < minimumCount && availableCount >= run.Settings.CountRequiredMembers(false))
+	rosterCount, availableCount, _ := s.CountRunMembers(run)
+	round.Closed = remainingCount+awayCount < minimumCount || (remainingCount < minimumCount && rosterCount >= run.Settings.CountRequiredMembers(availableCount, false))
 }
 
 // GetDisclosure returns the disclosure that the last run offers to member, or nil if there is no run to join.

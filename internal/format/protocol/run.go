@@ -132,13 +132,14 @@ func (s RunSettings) ComputeQuorum(rosterCount int) (quorumCount, minimumUpdates
 	return max(quorumCount, min(minimumUpdates, rosterCount)), minimumUpdates
 }
 
-// CountRequiredMembers returns the number of members that a round needs. The first needs more, so that a later
-// revocation or suspension does not halt the run.
-func (s RunSettings) CountRequiredMembers(isFirstRound bool) int {
+// CountRequiredMembers returns the number of members that a round needs. availableCount includes those that are away.
+// The first round needs more, so that a later revocation or suspension does not halt the run.
+func (s RunSettings) CountRequiredMembers(availableCount int, isFirstRound bool) int {
+	_, minimumUpdates := s.ComputeQuorum(availableCount)
 	if !isFirstRound {
-		return s.GetLeastUpdateCount()
+		return minimumUpdates
 	}
-	return max(s.MinimumMembers, cmp.Or(s.MinimumUpdates, LeastDerivedRoster))
+	return max(minimumUpdates, s.MinimumMembers, cmp.Or(s.MinimumUpdates, LeastDerivedRoster))
 }
 
 // ValidateFields names the first setting that is out of range.

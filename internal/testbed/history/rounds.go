@@ -1,6 +1,7 @@
 package history
 
 import (
+	"maps"
 	"time"
 
 	"sparsemerge/internal/format/digest"
@@ -157,6 +158,10 @@ func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 	// The period runs from the close of the previous round to the close of this one.
 	deadline := protocol.ConvertSeconds(descriptor.DeadlineSeconds)
 	quorumCount := descriptor.QuorumCount
+	maps.DeleteFunc(record.absentMembers, func(member uint32, _ bool) bool {
+		isInRoster, hasRead := record.readers[member]
+		return hasRead && !isInRoster // RosterCount already lacks it.
+	})
 	if absentCount := len(record.absentMembers); absentCount > 0 {
 		quorumCount = ((descriptor.RosterCount-absentCount)*c.config.QuorumPercent + 99) / 100
 	}
