@@ -1,5 +1,7 @@
 # Catching up from the newest version
 
+Previews [have replaced](previews.md#catching-up) this mechanism in the agent.
+
 **Problem.** A returning member downloaded a checkpoint and then every later delta. With rounds shorter than that download,
 retention deleted the deltas first: 4 of 5 agents never caught up, and the others downloaded up to twice the dense size D.
 A restart began again at zero. The goal was to always complete, within 1.25 D.
