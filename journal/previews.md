@@ -35,14 +35,14 @@ Let s be the share of a round that one difference takes on the member's link: 0.
 
 | Option | Why not |
 | --- | --- |
-| The previous front-to-back download, of levels | It is not content that a cache can hold, and took 700 lines with its pauses and probes |
+| The previous front-to-back download, of levels | It is not content that a cache can hold, and took about 650 lines with its pauses and probes |
 | A keyframe on demand, from the newest weights | It has no lag, but only one replica has it, so a failover restarts the download, and a member could make a replica encode without end |
 | The low bits of the levels, which any recent preview resolves | One outlier makes the result wrong |
 | A coarser keyframe, refined by the next step | 13 to 15 s sooner (calculated), but no manifest signs it |
 | **A keyframe after each turn, with differences from earlier keyframes** | Chosen. All are replicated blobs, and a plan is a shortest path |
 
 A difference over n turns costs about `log2(n) / 2` bits more than one over a single turn, so that from the last keyframe gains nothing. Those from the second,
-third and fourth last cost a quarter more CPU time than the second and fourth, and were not needed.
+third and fourth last cost a third more CPU time than the second and fourth, and were not needed.
 
 `BenchmarkCatchUp`, with real agents, rounds of 6 to 7 s, the whole map of 40 MB first (67 s), and a busy host:
 
@@ -62,7 +62,7 @@ its deltas, which takes `1 / (1 - s)` times their bytes. The retention of 64 rou
 ## Losses and the result
 
 An exact version costs a member 0.85 to 0.89 of its float32 size: 232 to 241 s at the reference, in four runs. Coding it against the preview would save about 30% (calculated), and was not built.
-So a run's periodic losses are those of previews. The tolerances of a warning and a pause are 1% and 4%, and the rounding is far below both.
+So a run's periodic losses are those of previews. The tolerances of a warning and a pause are 1% and 4% of the base loss. The one pair that was compared, on a tiny model, differed by 0.16%, in the preview's favor.
 
 Previews also nominate the best version. Exact losses of all three of the start, the best and the last version in every run would take a second download, of a checkpoint and its deltas.
 Instead the exact last version becomes the best if most voters find it no worse than the start and the nominee's preview, which is the usual end of an annealed run. Otherwise the voters

@@ -67,15 +67,15 @@ func WriteCompressedCheckpoint(writer io.Writer, values []float32) error {
 // ReadCompressedCheckpoint fills values from their segments. The caller verifies the values with ComputeDigest.
 func ReadCompressedCheckpoint(reader io.Reader, values []float32) error {
 	for segment := range slices.Chunk(values, SegmentLength) {
-		if err := ReadSegment(reader, segment); err != nil {
+		if err := readSegment(reader, segment); err != nil {
 			return fmt.Errorf("read compressed checkpoint: %w", err)
 		}
 	}
 	return nil
 }
 
-// ReadSegment fills values from the next segment. It returns io.EOF if reader ends before the segment's first byte.
-func ReadSegment(reader io.Reader, values []float32) error {
+// readSegment fills values from the next segment.
+func readSegment(reader io.Reader, values []float32) error {
 	decoder, err := getSegmentDecoder()
 	if err != nil {
 		return err
