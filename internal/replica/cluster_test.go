@@ -15,6 +15,7 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -74,7 +75,8 @@ type testReplica struct {
 	machine     *listMachine
 	stop        func()
 	// isolation is write-locked while the replica's connections carry no bytes in either direction.
-	isolation     sync.RWMutex
+	isolation sync.RWMutex
+	// receivedBytes counts the blob content in the responses to the replica.
 	receivedBytes atomic.Int64
 	// beforeBulkWrite, unless nil, precedes each write of at least bulkWriteSize bytes, which only blobs cause.
 	beforeBulkWrite atomic.Pointer[func() error]
@@ -153,6 +155,7 @@ func (c *testCluster) addReplica(id uint64, join bool) *testReplica {
 		},
 		Logger: slog.New(slog.NewTextHandler(logOutput, nil)).With("replica", id),
 	}
+	replica.config.Client.Transport = countingTransport{replica.config.Client.Transport.(closableTransport), replica}
 	c.replicas[id] = replica
 	c.t.Cleanup(func() {
 		replica.stop()
@@ -286,6 +289,24 @@ func (l observedListener) Accept() (net.Conn, error) {
 	return observedConnection{connection, l.replica}, nil
 }
 
+type closableTransport interface {
+	http.RoundTripper
+	CloseIdleConnections()
+}
+
+type countingTransport struct {
+	closableTransport
+	replica *testReplica
+}
+
+func (t countingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.closableTransport.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusOK && strings.HasPrefix(request.URL.Path, "/v1/raft/blobs/") {
+		t.replica.receivedBytes.Add(response.ContentLength)
+	}
+	return response, err
+}
+
 type observedConnection struct {
 	net.Conn
 	replica *testReplica
@@ -295,7 +316,6 @@ func (c observedConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
 	c.replica.isolation.RLock()
 	defer c.replica.isolation.RUnlock()
-	c.replica.receivedBytes.Add(int64(byteCount))
 	return byteCount, err
 }
 

@@ -35,7 +35,7 @@ func TestConcurrentSubmitsReachEveryReplicaOnce(t *testing.T) {
 				cluster.requireReplicated(id, names)
 				require.Equal(t, cluster.replicas[1].machine.listNames(), replica.machine.listNames())
 				expectedBytes := blobSize * (blobCount - blobCount/int64(voterCount))
-				require.LessOrEqual(t, replica.receivedBytes.Load(), expectedBytes*3/2, "a second transfer would double the bytes")
+				require.Equal(t, expectedBytes, replica.receivedBytes.Load())
 			}
 		})
 	}
@@ -217,7 +217,8 @@ func TestStoredBlobIsSentOnlyToPeersThatLackIt(t *testing.T) {
 	require.NoError(t, cluster.submitBlob(1, Blob{Digest: checkpoint.Digest}))
 	cluster.requireReplicated(2, []digest.Digest{checkpoint.Digest})
 	cluster.requireReplicated(3, []digest.Digest{checkpoint.Digest})
-	require.Less(t, cluster.replicas[2].receivedBytes.Load(), int64(1<<20))
+	require.Zero(t, cluster.replicas[2].receivedBytes.Load())
+	require.EqualValues(t, len(checkpoint.Content), cluster.replicas[3].receivedBytes.Load())
 }
 
 func TestCompactionReleasesBlobs(t *testing.T) {

@@ -10,10 +10,6 @@ import (
 	"sparsemerge/internal/platform/wait"
 )
 
-// transferStallTimeout ends a transfer that makes no progress although the peer is reachable. It is long,
-// because the peer may be verifying a checkpoint or waiting for its disk.
-const transferStallTimeout = 30 * time.Second
-
 const heartbeatInterval = time.Second
 
 // interruptOnCancel makes a handler's blocked reads and writes fail when ctx ends.
