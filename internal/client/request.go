@@ -127,7 +127,7 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 			return nil
 		},
 	})
-	response, err := c.roundTrip(traced, address, message) //nolint:bodyclose // watchedBody closes it.
+	response, err := c.roundTrip(traced, address, message)
 	if err == nil && ctx.Err() != nil {                    // This may be the server's reaction to the cancellation.
 		_ = response.Body.Close()
 		err = context.Cause(ctx)

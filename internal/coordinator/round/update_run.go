@@ -83,11 +83,12 @@ func (r *Run) hasSavedUpdates() bool {
 // CountRunMembers returns the members that the next roster admits, those and the members that are away, and the suspended ones.
 func (s *State) CountRunMembers(run *Run) (rosterCount, availableCount, suspendedCount int) {
 	for _, member := range s.Members {
-		if member.State == protocol.MemberSuspended {
+		switch {
+		case member.State == protocol.MemberSuspended:
 			suspendedCount++
-		} else if run.AdmitsMember(member) {
+		case run.AdmitsMember(member):
 			rosterCount, availableCount = rosterCount+1, availableCount+1
-		} else if member.State == protocol.MemberActive && run.Participants[member.ID].IsAway {
+		case member.State == protocol.MemberActive && run.Participants[member.ID].IsAway:
 			availableCount++
 		}
 	}

@@ -62,7 +62,6 @@ class Task:
     training_seconds: float
     local_steps: int
     learning_rate: float
-    preview_path: str = ""
     coordinate_map_path: str = ""
     rounds: int = 0
     overlap_seconds: float = 0
@@ -74,6 +73,7 @@ class Task:
     roster_count: int = 0
     privacy: dict[str, float] | None = None
     standby: bool = False
+    preview_path: str = ""
     is_preview: bool = False
 
 
