@@ -106,7 +106,9 @@ func (c *testCluster) createRun(adjust func(*protocol.RunSettings)) {
 	if c.coordinateMap != nil {
 		specification.FormatVersion, attachments = 2, [][]byte{c.coordinateMap}
 		specification.CoordinateMap = protocol.BlobReference{Digest: digest.ComputeSHA256(c.coordinateMap), Size: int64(len(c.coordinateMap))}
-		specification.CoordinateMapHead = c.coordinateMapHead
+		if specification.CoordinateMapHead = c.coordinateMapHead; c.coordinateMapHead.Size > 0 {
+			specification.FormatVersion = protocol.PreconditionedSpecificationFormatVersion
+		}
 	}
 	var err error
 	c.run, err = c.Operator.CreateRun(c.t.Context(), "test", settings, specification, generateValues(c.parameterCount, 0), attachments...)

@@ -59,6 +59,7 @@ def test_file_whose_end_has_not_arrived_gives_the_same_coordinates(base_director
     model = create_model(base_directory, init_lora_weights=False)
     (complete_map := calibrate_map(model, 4, monkeypatch)).write_file(tmp_path / "complete")
     content, byte_count = (tmp_path / "complete").read_bytes(), count_preconditioner_bytes(tmp_path / "complete")
+    assert b'"__metadata__":{"format_version":"4"}' in content
     (tmp_path / "head").write_bytes(content[:-byte_count] + bytes(byte_count))
 
     coordinate_map = CoordinateMap.read_file(tmp_path / "head", AdapterLayout(model))

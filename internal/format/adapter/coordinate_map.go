@@ -2,6 +2,8 @@ package adapter
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -57,7 +59,9 @@ func ReadVersion(directory string) (Version, error) {
 		}
 	}
 	specification.CoordinateMap = protocol.BlobReference{Digest: digest.ComputeSHA256(content), Size: int64(len(content))}
-	specification.CoordinateMapHead = describeHead(content)
+	if specification.CoordinateMapHead = describeHead(content); specification.CoordinateMapHead.Size > 0 {
+		specification.FormatVersion = protocol.PreconditionedSpecificationFormatVersion
+	}
 	return Version{Specification: specification, Values: values, CoordinateMap: content}, nil
 }
 
@@ -138,10 +142,24 @@ func (e mapEntry) getBytes() []byte {
 	return content
 }
 
+// checkMapVersion refuses the file of a later release. Only one with a preconditioner states the version of its specification.
+func checkMapVersion(content []byte) error {
+	var header struct {
+		Metadata struct {
+			FormatVersion int `json:"format_version,string"`
+		} `json:"__metadata__"`
+	}
+	_ = json.NewDecoder(bytes.NewReader(content[min(sizePrefixLength, len(content)):])).Decode(&header) // decodeTensors reports an invalid header.
+	if version := header.Metadata.FormatVersion; version > protocol.PreconditionedSpecificationFormatVersion {
+		return fmt.Errorf("format_version is %d, expected at most %d; upgrade sparsemerge", version, protocol.PreconditionedSpecificationFormatVersion)
+	}
+	return nil
+}
+
 // parseCoordinateMap returns the maps in the safetensors file content, by index in tensors.
 func parseCoordinateMap(content []byte, tensors []protocol.Tensor) (map[int]*tensorMap, error) {
 	stored, values, err := decodeTensors(bytes.NewReader(content), int64(len(content)))
-	if err != nil {
+	if err := cmp.Or(checkMapVersion(content), err); err != nil {
 		return nil, err
 	}
 	entries := make(map[string]mapEntry, len(stored))

@@ -3,6 +3,7 @@ package adapter
 import (
 	"bytes"
 	"compress/zlib"
+	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,9 +61,21 @@ func TestPreconditionerFollowsTheHeadAndLeavesTheValuesUnchanged(t *testing.T) {
 	require.InDeltaSlice(t, []float32{3, -3, 0, 0}, version.Values, 1e-6)
 	head := version.CoordinateMap[:len(version.CoordinateMap)-4*len(compressLevels(t, 0, 0, 5, 5).values)]
 	require.Equal(t, protocol.BlobReference{Digest: digest.ComputeSHA256(head), Size: int64(len(head))}, version.Specification.CoordinateMapHead)
+	require.Equal(t, 4, version.Specification.FormatVersion)
+	require.NoError(t, version.Specification.ValidateFields())
+	version.Specification.FormatVersion = protocol.FactoredSpecificationFormatVersion
+	require.ErrorContains(t, version.Specification.ValidateFields(), "format version 3, expected 4")
 
 	_, err = ReadVersion(createPreconditionedDirectory(t, compressLevels(t, 1, 2, 3)))
 	require.ErrorContains(t, err, `preconditioner of tensor "lora_A": read 3 levels`)
+}
+
+func TestMapOfALaterFormatVersionIsRefused(t *testing.T) {
+	for version, isRefused := range map[string]bool{"4": false, "5": true} {
+		header := `{"__metadata__":{"format_version":"` + version + `"},"a.diagonal":{"dtype":"F8","shape":[0],"data_offsets":[0,0]}}`
+		_, err := parseCoordinateMap(append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header...), nil)
+		require.ErrorContains(t, err, map[bool]string{true: "format_version is 5, expected at most 4", false: `dtype "F8"`}[isRefused])
+	}
 }
 
 func createPreconditionedDirectory(t *testing.T, preconditioner mapEntry) string {

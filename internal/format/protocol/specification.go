@@ -16,6 +16,8 @@ const (
 	MappedSpecificationFormatVersion = 2
 	// FactoredSpecificationFormatVersion is the version if that map has compressed factors.
 	FactoredSpecificationFormatVersion = 3
+	// PreconditionedSpecificationFormatVersion is the version if that map ends with a preconditioner.
+	PreconditionedSpecificationFormatVersion = 4
 )
 
 // MappedTensorSuffix ends the name of each tensor that the coordinate map covers, so that a client that ignores the
@@ -43,7 +45,9 @@ func (s Specification) HasCoordinateMap() bool { return !s.CoordinateMap.Digest.
 // ValidateFields refuses another format version, and shapes that do not add up to ParameterCount.
 func (s Specification) ValidateFields() error {
 	expectedVersion := SpecificationFormatVersion
-	if s.HasCoordinateMap() {
+	if s.HasCoordinateMap() && s.CoordinateMapHead.Size > 0 {
+		expectedVersion = PreconditionedSpecificationFormatVersion
+	} else if s.HasCoordinateMap() {
 		expectedVersion = min(max(s.FormatVersion, MappedSpecificationFormatVersion), FactoredSpecificationFormatVersion)
 	}
 	if s.FormatVersion != expectedVersion {

@@ -21,6 +21,7 @@ FILE_NAME = "coordinate_map.safetensors"
 PART_NAMES = ("diagonal", "vectors", "coefficients")
 # safetensors sorts these entries to the end of the file, which an agent downloads last.
 PRECONDITIONER_PREFIX = "preconditioner."
+PRECONDITIONER_METADATA = {"format_version": "4"}
 
 
 def is_output_factor(name: str) -> bool:
@@ -114,7 +115,8 @@ class CoordinateMap:
             for part_name, part in tensor_map.file_entries.items()
         }
         factors = self.preconditioner_factors
-        save_file(tensors | {f"{PRECONDITIONER_PREFIX}{name}.factors": factors[name] for name in factors}, path)
+        tensors |= {f"{PRECONDITIONER_PREFIX}{name}.factors": factors[name] for name in factors}
+        save_file(tensors, path, PRECONDITIONER_METADATA if factors else None)
 
     def precondition_gradients(self, gradients: Mapping[str, torch.Tensor | None]) -> None:
         """Whitens gradients in the run's coordinates in place, before an optimizer's step. Keys are saved names."""
