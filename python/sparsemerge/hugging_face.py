@@ -118,7 +118,8 @@ def _iterate_learning_rates(rounds: Iterator[Round], record: RunRecord, member_d
             yield current_round.learning_rate
         # The middle of the current pass, whose length can be unknown.
         current_round.epoch_count = record.count_completed_epochs() + 0.5
-        record.write_file(member_directory)
+        if current_round.sequence:  # A stop would drop the change of a standby round, so its batches stay unused.
+            record.write_file(member_directory)
 
 
 def _check_trainer(trainer: Trainer) -> None:

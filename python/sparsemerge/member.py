@@ -134,8 +134,9 @@ class Member:
         """Yields each round with its start point in `model`, and submits the change when the loop body ends.
 
         Between the steps of a pipelined round, the weights move to each new version and keep their change so far.
-        A body that raises or breaks submits nothing. When the run finishes, `model` holds `result_version`. If
-        that is None, it holds the best version so far or, if the loop evaluates nothing, the unverified last one.
+        A round on standby leaves its change to the next submission. A body that raises or breaks submits nothing,
+        also not that change. When the run finishes, `model` holds `result_version`. If that is None, it holds the
+        best version so far or, if the loop evaluates nothing, the unverified last one.
 
         Args:
             model: A PEFT model with the run's base model and adapter layout.

@@ -1,5 +1,7 @@
 """`sparsemerge.train` against a real agent and a real cluster."""
 
+from unittest import mock
+
 import pytest
 import torch
 from member_runs import TOKENS, check_equal_logits, compute_loss, load_export, start_run
@@ -7,6 +9,8 @@ from tiny_models import create_model
 from transformers import EarlyStoppingCallback, Trainer, TrainerCallback, TrainingArguments
 
 import sparsemerge
+from sparsemerge.hugging_face import _iterate_learning_rates
+from sparsemerge.training.run_record import RunRecord
 from sparsemerge.training.step_size import ROUND_ADAM_BETAS, RateController
 
 ROWS = [{"input_ids": row, "labels": row} for row in TOKENS]
@@ -110,6 +114,15 @@ def test_restart_continues_the_epoch_and_the_data_repeats(consortium, base_direc
     run_trainer()
 
     assert sorted(row_indices[:10]) == sorted(row_indices[10:]) == list(range(10))
+
+
+def test_stored_position_excludes_a_standby_round_until_its_change_is_submitted(tmp_path):
+    record, stored_indices = RunRecord("run"), []
+    rounds = (mock.Mock(sequence=sequence, iterate_steps=lambda: [0]) for sequence in (1, 0, 2, 3))
+    for _ in _iterate_learning_rates(rounds, record, tmp_path):
+        record.batch_index += 1
+        stored_indices.append(RunRecord.resume_run(tmp_path, "run").batch_index)
+    assert stored_indices == [0, 1, 1, 3]
 
 
 def test_labels_must_match_the_objective(consortium, base_directory, tmp_path):
