@@ -27,3 +27,12 @@ A member rejoins only once it has caught up and its trainer asks for a task. Oth
 | **A smaller update, and a task for each version that arrives, up to 12 behind** | chosen: the cluster needs no rule |
 
 A long round trip must not shrink an update, so the agent subtracts twice its shortest recent small request from each upload's time.
+
+Five real agents with 1M parameters, one of them on a half-duplex link; one run each. A round took 1.1 s in every case.
+
+| Share of `slowest_link_mbit` | Rounds in which it was saved | Longest streak of misses | Its deltas |
+| --- | --- | --- | --- |
+| 0.95 | 0.55 | 1 | not counted |
+| 0.5 | 0.50 | 2 | 13 in 30 rounds |
+| 0.25, with updates only up to 12 versions behind | 0.31 | 9 | 8 in 45 |
+| 0.25, with updates up to 24 behind | 0.53 | 5 | 9 in 45 |

@@ -15,9 +15,9 @@ import (
 
 var inclusionMemberCount = flag.Int("inclusion-members", 400, "number of agent processes in BenchmarkInclusion")
 
-// checkPipelinedInclusion runs pipelined trainers, of which slowCount have a half-duplex link of 95% of slowest_link_mbit.
+// checkPipelinedInclusion runs pipelined trainers, of which slowCount have a half-duplex link of linkShare times slowest_link_mbit.
 // It requires that each member is saved in any 10 of roundCount rounds that follow every member's first task.
-func checkPipelinedInclusion(t testing.TB, memberCount, slowCount, roundCount int, linkMbit, compression float64) {
+func checkPipelinedInclusion(t testing.TB, memberCount, slowCount, roundCount int, linkMbit, linkShare, compression float64) (slow *testMember) {
 	cluster := startCluster(t)
 	cluster.parameterCount = catchUpParameterCount
 	var members []*testMember
@@ -39,7 +39,7 @@ func checkPipelinedInclusion(t testing.TB, memberCount, slowCount, roundCount in
 		m.waitForTask()
 	}
 	for _, proxy := range proxies {
-		proxy.downloadLimiter.SetLimit(rate.Limit(0.95 * linkMbit * bytesPerMegabit))
+		proxy.downloadLimiter.SetLimit(rate.Limit(linkShare * linkMbit * bytesPerMegabit))
 		proxy.isHalfDuplex.Store(true)
 	}
 	for _, m := range members {
@@ -61,16 +61,24 @@ func checkPipelinedInclusion(t testing.TB, memberCount, slowCount, roundCount in
 	}
 	t.Logf("the longest streak of misses is %d, the slow members were saved in %.2f of the rounds, and a round took %.1f s",
 		longestStreak, float64(slowSavedCount)/float64(slowCount*roundCount), time.Since(startTime).Seconds()/float64(roundCount))
+	return members[0]
 }
 
 func TestPipelinedTrainerOnTheSlowestLinkIsSavedInAny10Rounds(t *testing.T) {
 	t.Parallel()
-	checkPipelinedInclusion(t, 5, 1, 20, 2, 50)
+	checkPipelinedInclusion(t, 5, 1, 20, 2, 0.95, 50)
+}
+
+func TestPipelinedTrainerOnHalfOfTheSlowestLinkKeepsTraining(t *testing.T) {
+	t.Parallel()
+	slow := checkPipelinedInclusion(t, 5, 1, 24, 2, 0.5, 50)
+	require.GreaterOrEqual(t, slow.countEvents(member.EventAccepted), 6)
+	require.Greater(t, slow.countEvents(member.EventSaved), 6)
 }
 
 // BenchmarkInclusion takes about 12 minutes with 400 members. On few cores, their agents starve the coordinators.
 func BenchmarkInclusion(b *testing.B) {
-	checkPipelinedInclusion(b, *inclusionMemberCount, *inclusionMemberCount/10, 25, 0.2, 100)
+	checkPipelinedInclusion(b, *inclusionMemberCount, *inclusionMemberCount/10, 25, 0.2, 0.95, 100)
 }
 
 // Invariant 9. Each step of the slow trainer ends after the round of its task has closed.

@@ -31,7 +31,9 @@ func computeRequiredMbit(bytesPerSecond float64) float64 {
 func (a *agent) hasCaughtUp(run *runState, view *timedView) bool {
 	lagLimit := uint32(minimumReadyLag)
 	if view.Round != nil && schedule.IsPipelined(view.Round) && a.trainer.getProfile().Mode == ModePipelined {
-		lagLimit = schedule.MaximumSlowLag
+		if lagLimit = schedule.MaximumSlowLag; run.Residual != nil && a.trainer.isTraining() {
+			lagLimit = maximumUpdateLag
+		}
 	}
 	return run.Version != nil && view.Version <= run.Version.Number+lagLimit
 }

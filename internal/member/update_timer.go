@@ -9,6 +9,9 @@ import (
 // blockingMissLimit is the number of rounds in a row that a blocking trainer may miss before the agent stops waiting for it.
 const blockingMissLimit = 2
 
+// maximumUpdateLag lets a member on a slow link send from its residual during its next download.
+const maximumUpdateLag = 2 * schedule.MaximumSlowLag
+
 // shortestDeltaWait lets a fast trainer's delta precede the update also in a round that is shorter than the lead time.
 const shortestDeltaWait = 100 * time.Millisecond
 
@@ -19,7 +22,7 @@ const recentDeltaRoundCount = 4
 // a recent delta sends only after a miss, and such members are fewer than a quorum, so a run cannot advance without training.
 func (a *agent) isUpdateUseful(current *state, view *timedView) bool {
 	run := &current.Run
-	if run.GetOutbox() != nil || run.Residual == nil || !isRoundAvailable(run, view) || view.Member.IsStandby || !a.isCurrent(run, view, schedule.MaximumSlowLag) {
+	if run.GetOutbox() != nil || run.Residual == nil || !isRoundAvailable(run, view) || view.Member.IsStandby || !a.isCurrent(run, view, maximumUpdateLag) {
 		return false
 	}
 	if run.StandbyRound == view.Round.Round {

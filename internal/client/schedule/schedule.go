@@ -15,7 +15,7 @@ import (
 // MaximumVersionLag is how many versions a member may be behind the base version of a pipelined round that it takes part in.
 const MaximumVersionLag = 1
 
-// MaximumSlowLag replaces it once for each version that a member downloads, and for an update without a delta.
+// MaximumSlowLag replaces it once for each version that a member downloads.
 const MaximumSlowLag = 12
 
 const (
