@@ -173,7 +173,7 @@ func (o *Operator) prepareRevocation(ctx context.Context, name string) (time.Tim
 // removes it from the cluster file.
 func (o *Operator) RemoveAggregator(ctx context.Context, id uint64) (provision.Node, error) {
 	return provision.RemoveAggregator(o.Directory, id, func(name string, cutoff time.Time) error {
-		if err := waitUntilSuccess(ctx, func() error { return o.drainStore(ctx, name) }); err != nil {
+		if err := waitUntilSuccess(ctx, func() error { return o.drainStore(ctx, id, name) }); err != nil {
 			return err
 		}
 		if err := o.addRevocations(ctx, protocol.Revocations{name: cutoff}); err != nil {
@@ -220,13 +220,25 @@ func (o *Operator) RevokeCertificates(ctx context.Context, name string) (_ proto
 	return revocations, nil
 }
 
-// drainStore returns nil once the cluster no longer needs the store with the given name.
-func (o *Operator) drainStore(ctx context.Context, name string) error {
+// drainStore returns nil once the cluster no longer needs the disk of an aggregator.
+func (o *Operator) drainStore(ctx context.Context, id uint64, name string) error {
 	status, err := o.Client.GetStatus(ctx)
-	index := slices.IndexFunc(status.Stores, func(store protocol.StoreStatus) bool { return store.Name == name })
-	if err != nil || index < 0 || status.Stores[index].IsDrained {
+	if err != nil {
 		return err
 	}
-	return cmp.Or(o.Client.DrainStore(ctx, name),
-		fmt.Errorf("the other stores of replica %d do not have its payloads yet; see `sparsemerge status`, and repeat the command", status.Stores[index].Replica))
+	index := slices.IndexFunc(status.Stores, func(store protocol.StoreStatus) bool { return store.Name == name })
+	if index >= 0 && !status.Stores[index].IsDrained {
+		return cmp.Or(o.Client.DrainStore(ctx, name),
+			fmt.Errorf("the other stores of replica %d do not have its payloads yet; see `sparsemerge status`, and repeat the command", status.Stores[index].Replica))
+	}
+	if index >= 0 && status.Stores[index].Problem == "" {
+		return nil
+	}
+	for _, store := range status.Stores {
+		isOfItsReplica := slices.ContainsFunc(o.Cluster.Aggregators, func(server config.Server) bool { return server.ID == id && server.Replica == store.Replica })
+		if count := store.MissingCount + store.LostCount; isOfItsReplica && count > 0 {
+			return fmt.Errorf("it does not answer, and may have the only copy of %d payloads; start it, or repeat the command once their rounds have expired", count)
+		}
+	}
+	return nil
 }

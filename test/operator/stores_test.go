@@ -154,3 +154,19 @@ func TestStatusAndBackupNameAPayloadThatEveryStoreHasLost(t *testing.T) {
 	c.expectError(5, "lacks 1 blob(s)", "cluster", "backup", "backup")
 	c.trainRound(firms...)
 }
+
+func TestSilentStoreIsNotRemovedWithTheOnlyCopyOfAPayload(t *testing.T) {
+	t.Parallel()
+	c, _ := startStoreTraining(t, 1, 1)
+	silent := c.cluster.ListStores()[0]
+	silent.KillProcess()
+	c.waitUntil(func(t *assert.CollectT) {
+		output, err := c.newCommand("cluster", "remove-aggregator", "1", "--timeout", "2s").CombinedOutput()
+		require.Error(c.t, err)
+		require.Contains(t, string(output), "may have the only copy of 2 payloads")
+	})
+	require.NoError(t, silent.StartProcess())
+	c.runCommand("cluster", "remove-aggregator", "1")
+	c.eraseNode(silent)
+	c.requireEvidence("evidence", 1)
+}
