@@ -172,7 +172,14 @@ func TestMergeSurvivesAFaultyStore(t *testing.T) {
 			cluster.startAggregators(3)
 			cluster.stores[0].interceptRequests(intercept)
 			cluster.mergeAndCheck(cluster.createJob("a", 20))
-			require.Equal(t, name == "corrupt segments", cluster.wholeReadCount.Load() > 0)
+			if name != "corrupt segments" {
+				require.Zero(t, cluster.wholeReadCount.Load())
+				return
+			}
+			// On a busy machine, hedged reads can avoid one faulty store.
+			cluster.stores[1].interceptRequests(intercept)
+			cluster.mergeAndCheck(cluster.createJob("b", 20))
+			require.Positive(t, cluster.wholeReadCount.Load())
 		})
 	}
 }
