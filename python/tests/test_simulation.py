@@ -101,10 +101,13 @@ def test_arms_on_the_clock_use_their_duration(base_directory, contracts_director
 
     curve, baseline_arm = report["sparse"]["curve"], report[baseline.replace("-", "_")]
     seconds_per_byte = 8 * 40e6 / report["parameter_count"] / 5e6
-    transfers = np.array(
-        [1 + seconds_per_byte * (point["upload_bytes_max"] + point["download_bytes"]) for point in curve]
-    )
-    round_seconds = np.maximum(20, transfers) if has_overlap else 20 + transfers
+    round_seconds, preconditioner_seconds = np.zeros(len(curve)), report["preconditioner_download_seconds"]
+    assert preconditioner_seconds > 0
+    for index, point in enumerate(curve):
+        link_seconds = seconds_per_byte * (point["upload_bytes_max"] + point["download_bytes"])
+        transfer_seconds = 1 + link_seconds + min(link_seconds, preconditioner_seconds)
+        round_seconds[index] = max(20, transfer_seconds) if has_overlap else 20 + transfer_seconds
+        preconditioner_seconds = max(0, preconditioner_seconds - round_seconds[index] + link_seconds)
     assert report["modeled_seconds"] == pytest.approx(report["map_download_seconds"] + round_seconds.sum())
     assert report["modeled_seconds"] == pytest.approx(800, abs=round_seconds.max())
     assert baseline_arm["modeled_seconds"] == pytest.approx(800)

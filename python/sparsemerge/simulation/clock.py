@@ -101,8 +101,9 @@ class RunClock:
         self.bits_per_second = REFERENCE_BITS_PER_SECOND * parameter_count / REFERENCE_PARAMETER_COUNT
         seconds_per_byte = 8 / self.bits_per_second if self._is_timed else 0.0
         self.map_download_seconds = (map_byte_count - preconditioner_byte_count) * seconds_per_byte
-        # What remains of the preconditioner's download, which shares the link with the rounds.
-        self.preconditioner_seconds = preconditioner_byte_count * seconds_per_byte
+        self.preconditioner_download_seconds = preconditioner_byte_count * seconds_per_byte
+        # What remains of that download, which shares the link with the rounds.
+        self.preconditioner_seconds = self.preconditioner_download_seconds
         self.elapsed_seconds = self.map_download_seconds
         self._has_overlap = False
         self._training_seconds = self._transfer_seconds = 0.0

@@ -178,6 +178,7 @@ class _SparseRun:
         step_counts, *seconds = self.experiment.machines.sum_tensor(totals).T
         charges = {name: column.mean().item() for name, column in zip(names, seconds, strict=True)}
         charges["map_download_seconds"] = self.clock.map_download_seconds
+        charges["preconditioner_download_seconds"] = self.clock.preconditioner_download_seconds
         return {"step_counts": step_counts.long().tolist(), "charges": charges}
 
     def _wait_for_version(self, version: int) -> dict[str, Any]:
