@@ -36,3 +36,6 @@ Five real agents with 1M parameters, one of them on a half-duplex link; one run 
 | 0.5 | 0.50 | 2 | 13 in 30 rounds |
 | 0.25, with updates only up to 12 versions behind | 0.31 | 9 | 8 in 45 |
 | 0.25, with updates up to 24 behind | 0.53 | 5 | 9 in 45 |
+
+**A wrong guess:** that only a few members would use that lag. The old limit of one version had also throttled the rounds. With four of five members at 0.15 of the planned link, they held version 4 when
+version 16 was published. A lagging member now reports a lead time of 1.25 rounds, so a majority lengthens the rounds; they then held version 13.

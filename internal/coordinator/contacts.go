@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -106,7 +107,7 @@ func mergeReadiness(peers []peerResponse) map[uint32]protocol.Readiness {
 	return readiness
 }
 
-// summarizeLeadTimes counts each of the other members as 0, so that only a majority of memberCount can raise the median.
+// summarizeLeadTimes counts each member without a report as 0, so that only a majority of memberCount can raise the median.
 func summarizeLeadTimes(peers []peerResponse, memberCount int) round.LeadTimes {
 	byMember := map[uint32]time.Duration{}
 	for _, peer := range peers {
@@ -115,15 +116,16 @@ func summarizeLeadTimes(peers []peerResponse, memberCount int) round.LeadTimes {
 		}
 	}
 	leadTimes := slices.AppendSeq(make([]time.Duration, max(0, memberCount-len(byMember))), maps.Values(byMember))
-	if len(leadTimes) == 0 {
-		return round.LeadTimes{}
+	summary := round.LeadTimes{Median: statistics.ComputeMedian(leadTimes)}
+	for _, leadTime := range byMember {
+		summary.Longest = max(summary.Longest, cmp.Or(leadTime, unreportedLeadTime))
 	}
-	return round.LeadTimes{Median: statistics.ComputeMedian(leadTimes), Longest: slices.Max(leadTimes)}
+	return summary
 }
 
 func parseLeadTime(text string) (time.Duration, error) {
 	if text == "" {
-		return unreportedLeadTime, nil
+		return 0, nil
 	}
 	seconds, err := strconv.ParseFloat(text, 64)
 	if isValid := seconds >= 0 && seconds <= 1e6; err != nil || !isValid {

@@ -64,6 +64,9 @@ func (a *agent) waitUntil(ctx context.Context, condition func() bool) bool {
 func (a *agent) publishView(view client.View, earlierMark *protocol.StateMark) error {
 	previous := a.view.Swap(&timedView{View: view, receiveTime: time.Now()})
 	a.recordedMark.CompareAndSwap(earlierMark, nil)
+	if held := a.state.Load().Run.Version; held != nil && view.Round != nil {
+		a.cluster.SetLeadTime(a.planner.GetReportedLeadTime(view, held.Number))
+	}
 	if previous == nil || previous.RunState != view.RunState || previous.Member.State != view.Member.State {
 		a.logger.Info("connected", "member", view.Member.Name, "member_state", view.Member.State, "run_state", view.RunState)
 	}

@@ -76,6 +76,15 @@ func TestPipelinedTrainerOnHalfOfTheSlowestLinkKeepsTraining(t *testing.T) {
 	require.Greater(t, slow.countEvents(member.EventSaved), 6)
 }
 
+// The rounds must wait for a majority that cannot follow them, or all would train on versions that are 12 rounds old.
+func TestRoundsLengthenWhileMostMembersFallBehind(t *testing.T) {
+	t.Parallel()
+	const roundCount = 16
+	slow := checkPipelinedInclusion(t, 5, 4, roundCount, 2, 0.15, 50)
+	status := slow.waitForStatus("the agent answers", func(member.Status) bool { return true })
+	require.Greater(t, status.Version, uint32(roundCount/2))
+}
+
 // BenchmarkInclusion takes about 12 minutes with 400 members. On few cores, their agents starve the coordinators.
 func BenchmarkInclusion(b *testing.B) {
 	checkPipelinedInclusion(b, *inclusionMemberCount, *inclusionMemberCount/10, 25, 0.2, 0.95, 100)

@@ -81,7 +81,7 @@ func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
 		if errors.Is(context.Cause(uploadContext), errSendingBlocked) {
 			a.updateTimer.Reset(holdRetryInterval)
 		} else if view.Round != nil {
-			a.cluster.SetLeadTime(a.planner.RecordInterruptedUpload(view.View, time.Since(startTime)))
+			a.planner.RecordInterruptedUpload(view.View, time.Since(startTime))
 		}
 		return ctx.Err()
 	}
@@ -91,7 +91,7 @@ func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
 	a.onStep("upload.after_receipt")
 	if view.Round != nil {
 		a.planner.RecordCommit(time.Since(startTime) - result.TransferTime)
-		a.cluster.SetLeadTime(a.planner.RecordUpload(view.View, result.TransferTime))
+		a.planner.RecordUpload(view.View, result.TransferTime)
 	}
 	receipt := result.Receipt
 	if receipt.Outcome != protocol.OutcomeSaved && receipt.Outcome != protocol.OutcomeStale {

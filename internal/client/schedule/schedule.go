@@ -1,4 +1,4 @@
-// Package schedule decides how long a member trains, so that its upload ends at the round's common target time.
+// Package schedule decides how long a member trains, so that its upload ends at its target time.
 // The agent and the load generator share it.
 package schedule
 
@@ -30,6 +30,8 @@ const (
 	deltaWaitFraction = 0.03
 	// largestCommitFraction of a round bounds the time that counts as a commit, which can include a wait for other members.
 	largestCommitFraction = 0.1
+	// roundGrowth is how much longer than the last round a lagging member asks the next to be.
+	roundGrowth = 1.25
 	// An update is made smaller, at most by largestUpdateDivisor, if its bytes take over uploadShare of a round, over
 	// shortestUploadLimitSeconds, and over slowestLinkMargin times their time at slowest_link_mbit. The first
 	// uploadRoundTripCount round trips of an upload do not depend on its size.
@@ -101,20 +103,19 @@ func (p *Planner) RecordCommit(duration time.Duration) {
 	p.commitSeconds.addSample(duration.Seconds())
 }
 
-// RecordUpload records the transfer time of an update in the round of view, and returns the lead time to report. It uses the
+// RecordUpload records the transfer time of an update in the round of view. It uses the
 // byte limit and not the update's size, because the latency of a nearly empty update would look like a slow link.
-func (p *Planner) RecordUpload(view client.View, duration time.Duration) time.Duration {
+func (p *Planner) RecordUpload(view client.View, duration time.Duration) {
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.slowestLinkMbit = view.SlowestLinkMbit
 	p.secondsPerByte.addSample(max(0, duration.Seconds()-p.getLatencySeconds()) / float64(max(1, p.computeByteLimit(view.Round))))
-	p.mutex.Unlock()
-	return p.GetLeadTime(view)
 }
 
 // RecordInterruptedUpload is RecordUpload for an upload that its round's publication ended after duration. A link that is
 // too slow for the estimate would otherwise never complete an upload, and so never be measured.
-func (p *Planner) RecordInterruptedUpload(view client.View, duration time.Duration) time.Duration {
-	return p.RecordUpload(view, max(p.getUploadTime(view), 2*duration))
+func (p *Planner) RecordInterruptedUpload(view client.View, duration time.Duration) {
+	p.RecordUpload(view, max(p.getUploadTime(view), 2*duration))
 }
 
 // getUploadTime assumes slowest_link_mbit until an upload has been measured.
@@ -130,6 +131,21 @@ func (p *Planner) GetLeadTime(view client.View) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return protocol.ConvertSeconds(p.submissionSeconds.getMedian(0)+min(p.commitSeconds.getMedian(0), largestCommitFraction*view.Round.RoundSeconds)) + uploadTime
+}
+
+// GetReportedLeadTime returns the value for Client.SetLeadTime of a member that holds heldVersion. One that falls behind
+// asks for longer rounds. It gets them only with a majority, which would otherwise train on ever older versions.
+func (p *Planner) GetReportedLeadTime(view client.View, heldVersion uint32) time.Duration {
+	if heldVersion+MaximumVersionLag < view.Version {
+		return max(p.GetLeadTime(view), protocol.ConvertSeconds(roundGrowth*view.Round.RoundSeconds))
+	}
+	p.mutex.Lock()
+	isMeasured := len(p.secondsPerByte) > 0
+	p.mutex.Unlock()
+	if !isMeasured {
+		return 0
+	}
+	return p.GetLeadTime(view)
 }
 
 // PlanUpload returns the time until an update must be taken from the residual even without a delta, or at most 0.
@@ -151,8 +167,7 @@ func (p *Planner) PlanTraining(view client.View, viewAge time.Duration) time.Dur
 }
 
 // computeBackoff returns the share of the training time to give up. It doubles with each timeout, so a member whose delays
-// the medians do not predict is still saved within a few rounds.
-// The timeouts of an outage count as one.
+// the medians do not predict is still saved within a few rounds. The timeouts of an outage count as one.
 func (p *Planner) computeBackoff(view client.View) float64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -96,3 +96,13 @@ func TestOnlyASlowLinkMakesTheUpdateSmaller(t *testing.T) {
 		require.InDelta(t, test.expectedShare, float64(planner.PlanByteLimit(view.Round))/byteLimit, 0.001, name)
 	}
 }
+
+func TestOnlyALaggingMemberAsksForLongerRounds(t *testing.T) {
+	var planner Planner
+	view := createView(byteLimit)
+	view.Version, view.Round.RoundSeconds = 10, 8
+	require.Zero(t, planner.GetReportedLeadTime(view, 9))
+	planner.RecordUpload(view, time.Second)
+	require.Equal(t, time.Second, planner.GetReportedLeadTime(view, 9))
+	require.Equal(t, 10*time.Second, planner.GetReportedLeadTime(view, 8))
+}

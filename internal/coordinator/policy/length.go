@@ -67,14 +67,16 @@ func computeRoundLength(run *round.Run, next *round.Round) (trainingSeconds, rou
 		} else { // In the other rounds a member sends from its residual, which the partitions' turns need.
 			stepSeconds /= pipelinedRoundsPerStep
 		}
-		measuredSeconds := max(transferOverhead*transferSeconds, run.LeadTimes.Median.Seconds())
+		linkSeconds := transferOverhead * transferSeconds
 		if settings.PlannedClock {
-			measuredSeconds = transferSeconds + plannedClockLatencySeconds
+			linkSeconds = transferSeconds + plannedClockLatencySeconds
 		}
-		trainingSeconds = min(max(shortestTrainingSeconds, measuredSeconds, stepSeconds), longestSeconds)
+		trainingSeconds = min(max(shortestTrainingSeconds, linkSeconds, stepSeconds), longestSeconds)
 	}
 	if roundSeconds = trainingSeconds + transferSeconds; settings.Overlap && !isFixed {
-		roundSeconds = max(trainingSeconds, transferSeconds)
+		if roundSeconds = max(trainingSeconds, transferSeconds); !settings.PlannedClock {
+			roundSeconds = max(roundSeconds, run.LeadTimes.Median.Seconds())
+		}
 	}
 	return trainingSeconds, min(max(roundSeconds, getTransferSeconds(run, deltaSize)/largestDeltaShare), longestSeconds)
 }

@@ -191,8 +191,8 @@ func (m *member) contributeUpdate(ctx context.Context, view *timedView) (err err
 	uploadStart := time.Now()
 	transferTime, err := m.sendTimedUpload(ctx, update)
 	m.planner.RecordCommit(time.Since(uploadStart) - transferTime)
-	if leadTime := m.planner.RecordUpload(view.View, transferTime); !m.isOldClient {
-		m.client.SetLeadTime(leadTime)
+	if m.planner.RecordUpload(view.View, transferTime); !m.isOldClient {
+		m.client.SetLeadTime(m.planner.GetReportedLeadTime(view.View, m.heldVersion.Load()))
 	}
 	if err != nil || m.random.IntN(resendPeriod) > 0 {
 		return err
