@@ -63,10 +63,16 @@ def test_trainer_steps_through_pipelined_rounds(consortium, base_directory, tmp_
     initial_loss = compute_loss(model)
     member_directory = start_run(consortium, model, base_directory, rounds=4, local_steps=0, training_seconds=0.5)
     trainer = Trainer(model, create_arguments(tmp_path), train_dataset=ROWS, eval_dataset=ROWS)
+    logged_paths = []
 
+    class LogRecorder(TrainerCallback):
+        def on_step_end(self, args, state, control, **objects):  # The exact last version replaces the log.
+            logged_paths.extend((member_directory / "tensors").glob("*-version_delta-*"))
+
+    trainer.add_callback(LogRecorder)
     sparsemerge.train(trainer, member_directory=member_directory)
 
-    assert list((member_directory / "tensors").glob("*-version_delta-*"))
+    assert logged_paths  # Only for a pipelined trainer does the agent log the changes of its version.
     assert consortium.run_command("member", "status", "--directory", member_directory)["saved_count"] == 4
     assert compute_loss(model) < initial_loss
     check_equal_logits(model, load_export(consortium, base_directory))

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"net"
 	"net/http"
 	"runtime"
 	"testing"
@@ -47,8 +48,7 @@ func TestOldestHandshakeIsDroppedAboveTheLimit(t *testing.T) {
 	})
 }
 
-func TestMembersLeaveConnectionsToNodesAndToEachOther(t *testing.T) {
-	const connectionLimit = 6
+func createCredentials(t *testing.T) (server *identity.Credentials, member *tls.Config) {
 	directory := t.TempDir()
 	authority, err := identity.CreateAuthority(t.TempDir())
 	require.NoError(t, err)
@@ -57,6 +57,51 @@ func TestMembersLeaveConnectionsToNodesAndToEachOther(t *testing.T) {
 	require.NoError(t, err)
 	memberTLS, err := identity.NewMemberTLS(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), credentials.AuthorityDigest, identity.RoleCoordinator)
 	require.NoError(t, err)
+	return credentials, memberTLS
+}
+
+// stalledConnection reports the server's first response, and never delivers it.
+type stalledConnection struct {
+	net.Conn
+	ctx       context.Context
+	responses chan<- error
+}
+
+func (c stalledConnection) Read(buffer []byte) (int, error) {
+	_, err := c.Conn.Read(buffer)
+	c.responses <- err
+	<-c.ctx.Done()
+	return 0, c.ctx.Err()
+}
+
+func TestStalledHandshakesHoldNoTurn(t *testing.T) {
+	credentials, memberTLS := createCredentials(t)
+	socket, err := tcp.Listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() {
+		_ = serveListener(t.Context(), socket, math.MaxInt32, credentials, http.NotFoundHandler(), slog.New(slog.DiscardHandler))
+	}()
+	responses := make(chan error)
+	for range 2*handshakesPerCore*runtime.GOMAXPROCS(0) + 2 {
+		for _, sendsWholeHello := range []bool{false, true} {
+			connection, err := net.Dial("tcp", socket.Addr().String())
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = connection.Close() })
+			if sendsWholeHello {
+				require.NoError(t, connection.SetReadDeadline(time.Now().Add(handshakeWaitTimeout*2/3)))
+				go func() { _ = tls.Client(stalledConnection{connection, t.Context(), responses}, memberTLS).Handshake() }()
+				err = <-responses
+			} else {
+				_, err = connection.Write([]byte{22}) // the first byte of a ClientHello
+			}
+			require.NoError(t, err)
+		}
+	}
+}
+
+func TestMembersLeaveConnectionsToNodesAndToEachOther(t *testing.T) {
+	const connectionLimit = 6
+	credentials, memberTLS := createCredentials(t)
 	socket, err := tcp.Listen(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
 	shortages := make(chan bool)
