@@ -163,10 +163,10 @@ func (w *Workload) CheckEnd(ctx context.Context) (auditRecordCount uint64, err e
 	if err != nil {
 		return 0, fmt.Errorf("stop the run: %w", err)
 	}
+	if err := w.runOnMembers(ctx, func(ctx context.Context, m *member) error { return m.resendFirstUpload(ctx) }); err != nil {
+		return 0, err
+	}
 	for _, m := range slices.Concat(w.members, w.hostileMembers) {
-		if err := m.resendFirstUpload(ctx); err != nil {
-			return 0, err
-		}
 		m.http.CloseIdleConnections()
 	}
 	if err := w.checkVersionsThrough(ctx, run.Version, false); err != nil {
