@@ -137,6 +137,9 @@ func TestMergeSurvivesFaultyAggregators(t *testing.T) {
 				if faultyCount == 1 {
 					require.NotContains(t, result.EntryCounts, testSelfAddress, "the other aggregators must take the partitions")
 				}
+				for _, worker := range aggregators[:faultyCount] {
+					require.NotContains(t, result.EntryCounts, worker.address)
+				}
 				for index, worker := range aggregators {
 					if problem := cluster.getHealth(worker).Problem; index < faultyCount && testCase.expectedProblem != "" {
 						require.Contains(t, problem, testCase.expectedProblem)

@@ -13,6 +13,7 @@ import (
 	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 // behaviour is what a member does in one round of a simulation.
@@ -144,11 +145,19 @@ func TestHostileMembersNeitherExcludeNorExposeNorDelayHonestOnes(t *testing.T) {
 
 // Inclusion when the honest members need and report 2 to 4 times the cycle that the settings imply, and a quarter uploads at once.
 func TestMembersAreIncludedWhenTheQuorumIsSlowerThanTheSettings(t *testing.T) {
+	require.NoError(t, checkInclusionWithLateQuorum(t, round.LeadTimes{Median: 3 * simulatedCycle, Longest: 4 * simulatedCycle}, 2))
+}
+
+func TestMembersThatReportNoLeadTimeAreIncludedWhenTheQuorumIsSlowerThanTheSettings(t *testing.T) {
+	knownbug.ExpectFailure(t, "Clients that report no lead time can miss every round while the quorum is late", checkInclusionWithLateQuorum(t, round.LeadTimes{}, 9))
+}
+
+func checkInclusionWithLateQuorum(t *testing.T, leadTimes round.LeadTimes, streakLimit int) error {
 	for seed := range uint64(30) {
 		s := newSimulation(seed)
 		s.run.Settings.QuorumPercent = 60
 		order := s.random.Perm(len(s.behaviours))
-		s.run.LeadTimes = round.LeadTimes{Median: 3 * simulatedCycle, Longest: 4 * simulatedCycle}
+		s.run.LeadTimes = leadTimes
 		for range 20 {
 			current, entryCounts := s.run.Round, map[uint32]int{}
 			var arrived []uint32
@@ -167,9 +176,12 @@ func TestMembersAreIncludedWhenTheQuorumIsSlowerThanTheSettings(t *testing.T) {
 			s.publishRound()
 		}
 		for member, participant := range s.run.Participants {
-			require.LessOrEqual(t, participant.LongestMissedStreak, 2, "seed %d, member %d", seed, member)
+			if participant.LongestMissedStreak > streakLimit {
+				return fmt.Errorf("with seed %d, member %d missed %d rounds in a row, expected at most %d", seed, member, participant.LongestMissedStreak, streakLimit)
+			}
 		}
 	}
+	return nil
 }
 
 // Inclusion when a member's fixed costs exceed the whole cycle, and a quorum uploads at once.
