@@ -21,6 +21,7 @@ type LeasingSource struct {
 	id       string
 	cancel   context.CancelFunc
 	renewals sync.WaitGroup
+	hasPlan  bool
 }
 
 // LeaseBlobs returns once a replica has granted the lease. The caller must call EndLease.
@@ -56,8 +57,17 @@ func (s *LeasingSource) OpenBackup(ctx context.Context) (protocol.Backup, *Clien
 	return s.openBackup(ctx, s.id)
 }
 
-// OpenDelta requests a delta by its digest, because the state may no longer list it.
+// GetPlan fails for a version that the run no longer retains.
+func (s *LeasingSource) GetPlan(ctx context.Context, run protocol.RunID, version uint32, from *uint32) (protocol.DownloadPlan, error) {
+	s.hasPlan = true
+	return s.Client.GetPlan(ctx, run, version, from)
+}
+
+// OpenDelta requests the delta of a plan by its digest, because the state may no longer list it.
 func (s *LeasingSource) OpenDelta(ctx context.Context, manifest protocol.Manifest) (io.ReadCloser, error) {
+	if !s.hasPlan { // An expired delta is not leased, even if its file still exists.
+		return s.Client.OpenDelta(ctx, manifest)
+	}
 	return s.openDownload(ctx, newRequest(protocol.RouteGetBlob, manifest.Delta.Digest), manifest.Delta)
 }
 

@@ -145,7 +145,7 @@ func (e *exporter) exportUpdates(ctx context.Context, start uint32) (round uint3
 // exportVersions downloads the newest checkpoint up to version start and every later delta. It returns the version
 // of the checkpoint.
 func (e *exporter) exportVersions(ctx context.Context, start uint32) (uint32, error) {
-	plan, err := e.client.GetPlan(ctx, e.Run, start, nil)
+	plan, err := e.versions.GetPlan(ctx, e.Run, start, nil)
 	if err != nil {
 		return 0, err
 	}
