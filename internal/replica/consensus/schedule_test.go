@@ -351,7 +351,7 @@ func TestRandomFaultSchedulesLoseDataWithWeakerRecoveryQuorum(t *testing.T) {
 }
 
 func findDataLoss(run scheduleFunc, voterCount int, mutated mutation) bool {
-	for seed := range uint64(300) { // Any change of the protocol changes which seeds lose data.
+	for seed := range *scheduleCount { // A later seed would not show that TestRandomFaultSchedules finds the fault.
 		if _, found := run(seed, voterCount, mutated); found != nil && found.isDataLoss {
 			return true
 		}
