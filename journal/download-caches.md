@@ -31,8 +31,8 @@ and catch-up did not use the caches. The roofline of a fill is 22 MB at 1 Gbit/s
 | Coordinators | An equal share slows the leader although the caches suffice | Only the demand at `slowest_link_mbit` that exceeds the caches' links |
 | A member on a slow link | It found every cache slow and ended on a coordinator | It leaves a cache only for one that may be twice as fast |
 
-The first version tied the grants to the aggregator's lease, and a test under load got a download with a replaced key. It had three gaps: the retry of a command changed nothing and
-did not wait, a coordinator waited only for the caches that had reached its own process, and any response of a majority renewed the lease, also one without the new revision.
+The first version tied the grants to the aggregator's lease, and a test under load got a download with a replaced key. It had four gaps: a follower read the revision before it had applied the command
+(found last, by a recorded run with paused caches), the retry of a command changed nothing and did not wait, a coordinator waited only for the caches that had reached its own process, and any response of a majority renewed the lease, also one without the new revision.
 Grants now need an applied heartbeat reply of *every* coordinator. While one is down, each download therefore costs a grant request. Grants that simply expire would cost that always, and 3 s for each revocation.
 
 A member that rotates its key again and again makes the caches ask once per download again, as before.

@@ -153,11 +153,17 @@ func (o *cacheOrigin) waitForNews(ctx context.Context, known shard.CacheState) (
 func (o *cacheOrigin) waitForCaches(serve handler) handler {
 	return func(call *apiCall) (any, error) {
 		output, err := serve(call)
-		if err != nil || o.getCacheState().KeyRevision == "" {
+		if err != nil {
 			return output, err
 		}
 		ctx, cancel := context.WithTimeout(call.request.Context(), identity.LeaseDuration)
 		defer cancel()
+		if o.waitForBarrier(ctx) != nil { // The leader's result can arrive before this replica applies the command.
+			<-ctx.Done()
+		}
+		if o.getCacheState().KeyRevision == "" {
+			return output, nil
+		}
 		// This process does not know the caches that its predecessor has answered.
 		wait.SleepForDuration(ctx, identity.LeaseDuration-time.Since(o.startTime))
 		var revisions []string

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"crypto/x509"
 	"net/http"
 	"net/http/httptest"
@@ -23,12 +24,14 @@ func TestCommandWaitsForEveryCacheThatMayHaveAnInvalidGrant(t *testing.T) {
 			message := shard.Heartbeat{Address: "cache:1", Instance: "first", LinkMbit: 1, CacheState: shard.CacheState{KeyRevision: revision}}
 			require.NoError(t, origin.pool.RecordHeartbeat(message, &x509.Certificate{DNSNames: []string{"cache"}}))
 		}
+		var barrierError error
 		requireWait := func(revision string, expected time.Duration, description string) {
 			startTime := time.Now()
-			_, err := origin.waitForCaches(func(*apiCall) (any, error) {
+			origin.waitForBarrier = func(context.Context) error { // A follower gets the result before it applies the command.
 				origin.machine.keyRevision = revision
-				return acknowledged, nil
-			})(&apiCall{request: httptest.NewRequest(http.MethodPost, "/", nil)})
+				return barrierError
+			}
+			_, err := origin.waitForCaches(func(*apiCall) (any, error) { return acknowledged, nil })(&apiCall{request: httptest.NewRequest(http.MethodPost, "/", nil)})
 			require.NoError(t, err)
 			require.InDelta(t, expected, time.Since(startTime), float64(revocationPollInterval), description)
 		}
@@ -40,5 +43,7 @@ func TestCommandWaitsForEveryCacheThatMayHaveAnInvalidGrant(t *testing.T) {
 		origin.machine.keyRevision = "3"
 		requireWait("3", identity.LeaseDuration, "the command is the retry of one that another coordinator has committed")
 		requireWait("4", 0, "the silent cache no longer uses its grants")
+		barrierError = context.DeadlineExceeded
+		requireWait("4", identity.LeaseDuration, "this replica may not have applied the command")
 	})
 }
