@@ -1,0 +1,38 @@
+# Benchmarks on a wide-area network
+
+All runs: 32 otherwise idle vCPUs, data in memory, servers of 1 Gbit/s in three regions 80 ms apart, members 50 to 150 ms away with 0.5% loss, BBR.
+The host was contended in some (up to 4 vCPUs waiting on average). Each row is one run; there was no time for three alternating ones.
+
+## Rooflines
+
+A link of 1 Gbit/s carries 118 MB/s. A round saves S bytes, and every member downloads P. Stores send 2 S of copies, about 0.7 S of slices to each other, and the previews.
+
+| Workload | S | P | Slowest member, in turn | Stores' links | CPU of all servers at 0.026 s per 1.6 MB |
+| --- | --- | --- | --- | --- | --- |
+| `reference`, 3 stores | 0.38 GB | 1.4 MB | 4.8 s | 4.5 s | 6 s |
+| `reference`, 6 stores | | | 4.8 s | 2.3 s | 6 s |
+| `large` or `many`, 27 stores | 3.8 GB | 14 or 1.4 MB | 4.8 s | 5.0 s | 62 s |
+| `huge`, 9 stores | 2.4 GB | 35 MB | 12 s | 9.4 s | 39 s |
+
+## The reference workload
+
+| Code | Servers beside 3 coordinators | Between versions, s | Not saved | CPU s per update | Busiest server, MB in and out | Busy cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before stores, previews and selected uploaders | 4 aggregators | 26.8 | 44% | 0.20 | 697, 1,518 (the leader) | 10 |
+| With all three; previews of 2.1 MB | 3 stores, 1 aggregator | 7.6; 8.5 | 32%; 39% | 0.24; 0.21 | 659, 868 | 17; 16 |
+| No substitutes while updates still arrive; previews of 1.4 MB | the same | 8.7 | 10% | 0.21 | 534, 514 | 16 |
+| The same | 6 stores | 6.1 | 8% | 0.20 | 290, 310 | 14 |
+
+- **Three stores are the limit of seven machines.** They carry 500 MB each way while the coordinators carry 20 to 50. Uploads end together, so the wait for a receipt is 2.5 s, against 0.9 s with six.
+- **A wrong guess** was that a tenth of the members, parameters and member links predicts the full size. That run gave 6.5 s and 7% unsaved, because its servers' links were idle. Scale those too.
+- The CPU time is that of 0.5.0 on this network, and 3.4 times that of loopback, where updates were a third smaller and packets 64 KB. A store's profile has 47% in decoding: validation 17, merging 18 and screening 12.
+- Forwarding costs 22 CPU seconds per GB to slow members on a busy machine, because BBR sends two segments at a time. Delivering every 8 ms and joining segments saved 22% but moved the shortest round trip by 5 ms, and was
+  dropped. Packets of 9,000 bytes save 65%.
+
+## Ten times the load
+
+At full size, `large` and `many` saturated the 32 vCPUs and then collapsed: rounds of 39 to 80 s with 860 to 1,400 reassigned partitions and 7 to 9 elections, and for `many` no version in 110 s.
+At the measured 0.2 s per 1.6 MB they need 500 CPU seconds a round, so **one such machine cannot run them at 10 s**, whatever the generator costs. A first try at `many` also exhausted 20,000 descriptors: every
+silent request opened connections to other replicas, and half of the coordinators' time went to handshakes.
+
+With a tenth of the parameters and of the links, before the fixes of reassignment and leadership transfer, `large` had rounds of 13, 25, 24 and 10 s, and `many` (with full server links) of 31, 23, 14 and 10 s.
