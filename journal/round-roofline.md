@@ -24,6 +24,8 @@ so uploads must end throughout the round and not at one instant.
 
 Two of the 40 follow the protocol of 0.5.0 and upload in every round, which alone is 3% of the bytes, and one spare is 4%.
 
+At full size, with 400 simulated members on an idle machine, the stores' links are the limit: 8.7 s with three stores, and 6.1 s with six. 10% and 8% of the bytes were stale.
+
 ## Both directions at once
 
 Not built, by calculation. The round could fall to 1.25 downloads, or to the upload and its lead time. In the simulator's model of `quick`, rounds of 4.3 to 5.3 s ended within 0.003 of the loss of 5.9 s,

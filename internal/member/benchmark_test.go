@@ -63,7 +63,7 @@ func BenchmarkAgentProcess(b *testing.B) {
 			cluster.createRun(func(settings *protocol.RunSettings) {
 				settings.Learning.Compression, settings.CheckpointInterval, settings.Overlap = 100, 1000, true
 			})
-			m.trainer.Mode = member.ModePipelined
+			m.trainer.Mode, m.trainer.TakesPreviews = member.ModePipelined, true
 			m.startAgent()
 			samples := map[string][]float64{}
 			measure := func(name string, action func()) {
