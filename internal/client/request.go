@@ -128,7 +128,7 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 		},
 	})
 	response, err := c.roundTrip(traced, address, message)
-	if err == nil && ctx.Err() != nil {                    // This may be the server's reaction to the cancellation.
+	if err == nil && ctx.Err() != nil { // This may be the server's reaction to the cancellation.
 		_ = response.Body.Close()
 		err = context.Cause(ctx)
 	}
