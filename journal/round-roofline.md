@@ -36,3 +36,14 @@ in turn, a half-duplex link carries it, and the simulator's clock is unchanged.
 
 The view, the manifest and the download are three requests in sequence after a publication. They delay only the start point and not the next round, because a member takes its task and uploads
 while it downloads. The mark of a delta is recorded beside its upload.
+
+## The agent's disk
+
+A delta of 40M parameters is 15 MB in the log, so twice as many rounds would double the writes. `BenchmarkAgentProcess` with a delta in each of 35 rounds wrote 36.6 MB a round in 0.5.0 and 34.0 MB now, one run each.
+The database used to write each update up to four times, because bbolt rewrites all values of a page. The trainer now submits no delta on standby, in 40% of the rounds, and its levels take a sixth fewer bytes.
+By calculation that is 2.5 MB/s in rounds of 6 s, against 2.6 MB/s in rounds of 14 s. No run has measured it.
+
+## Long round trips
+
+Ten members with 100,000 parameters ran 40 of the shortest rounds, with two real agents 600 ms away. The pipelined one was saved from round 8 on and missed at most one round in a row. The one with files,
+which needs the newest version for a task, was first saved in round 23, and then missed at most two. A round took 1.9 s for a plan of 1 s.
