@@ -42,7 +42,7 @@ and screening suspended the four largest members 26 to 32 times each. There were
 where fresh members had 5.8, so those were clipped and repeated themselves. And later passes counted for only a third of the first, where centralized training gains from three or four.
 
 Unless a table says otherwise, figures are validation losses of seed 1 from a model of the recipe without a cluster: the product's local training, and a port of the quantizer and the plan.
-Differences below 0.005 mean nothing. The data are the middle characters of each CUAD contract. *Small* is the two-layer model of [the results](../docs/learning.md#against-centralized-training-on-repeated-data),
+Differences below 0.005 mean nothing. The data are the middle characters of each CUAD contract. *Small* is the two-layer model of [the results](learning-figures-of-0.5.0.md#against-centralized-training-on-repeated-data),
 and pythia-14m has an output layer cut to 2,048 tokens. Compared runs can differ in the partition period, and in the rule for the reports, which the next table isolates.
 
 | Name | Model | Members; size spread | Rounds | Tokens of data | Passes in all | Centralized |
@@ -106,7 +106,7 @@ Test losses of seed 1, with the same sampling. *Before* is 0.5.0, whose screenin
 | Workload | Before | After | Centralized |
 | --- | --- | --- | --- |
 | The 12 contracts above, seed 2; before sampled with replacement | 3.964 | 3.934 | |
-| pythia-14m, as in [the results](../docs/learning.md#against-centralized-training-on-repeated-data) | 3.872 | 3.802 | 3.792 |
+| pythia-14m, as in [the results](learning-figures-of-0.5.0.md#against-centralized-training-on-repeated-data) | 3.872 | 3.802 | 3.792 |
 | Small | 3.550 | 3.474 | 3.421 |
 | Small, less data | 3.666 | 3.590 | 3.584 |
 | `labels`; before sampled with replacement | 1.279 | 1.227 | |
