@@ -40,6 +40,10 @@ Raft's streams were silent for seconds, members timed out and resent, and upload
 | Reno everywhere, without adaptive timeouts | 0.26 | 13 to 17 | 36% |
 | **Adaptive timeouts, and Reno on a server while most of its connections lose over 8%** | 0.26 | 9 to 15 | 33% |
 
+**The goal of 0.30 is missed, and 0.26 overstates the result.** In all these runs, oversized [samples](slow-servers.md) inflated the healthy traffic, and so the limit. With that corrected, the last design
+saved 0.14, in rounds of 15 to 22 s, with no change of the leader. With 100 members and 10M parameters on an idle machine it saved 0.19. Members still upload with BBR, and nothing limits
+the number of flows to what the link carries; neither was tried further.
+
 The wrong guess was that retransmission backoff was the problem; it was the loss. Pacing failed probably because most flows end before they yield a sample.
 A member never falls back: BBR's start overshoots its small buffer, and Reno would then cost it the factors above. The maximum RTO was dropped, because it also shortens the time after which TCP gives up.
 

@@ -25,6 +25,10 @@ With 10,000 members and the servers on four shared cores, that build kept its te
 goroutines of any priority. Each barrier timeout sent thousands of members to the other replicas. With headroom in proportion to the scanned bytes, assists fell from 20% to 4%.
 With that and longer barriers on a crowded replica, two rounds saved about 6,000 updates each, 76 s apart.
 
+The next run kept its term and published three versions, but an upload had no reply for two minutes. 9,231 waiting handshakes, mostly abandoned, had filled the connection limit and displaced
+established connections, so their number is now bounded. That was not measured with 10,000 members. With 3,000 members on the one core, the final build published a full round every 27 to 33 s,
+but went through 4 terms in 130 s.
+
 ## Choices
 
 - **No second port.** Nodes announce an ALPN value, which only selects the handshake's queue. A port would also bypass the accept queue, but changes every deployment.

@@ -32,6 +32,11 @@ Each cell is the longest round over the healthy median, from one run on a machin
 | Disk with 200 ms and 5 MB/s | 2.1; transferred after 7 s | 1.4 |
 | Running 10 ms of every 100 | 1.5; not transferred, because the followers were slow too | 3.1 |
 
+[Performance](../docs/performance.md) has the figures of an idle machine, where a leader's slow link and slow processor also miss the goal. With the leader's link at 1 Mbit/s,
+a run of 30 members kept 84% of its rate of rounds.
+
+A leader whose own work saturates its link looks slow too. With 30 servers of 100 Mbit/s and no fault, the leader changed twice in five rounds, probably for that reason.
+
 A slow follower costs no commit. Its members leave by their own measurements, and each return that does not last doubles the time until the next.
 
 **A lagging follower still answers no view or download.** It lags on the entry that publishes a version, so it lacks what members ask for next, and only a current roster may admit a member.
