@@ -82,6 +82,8 @@ type agent struct {
 
 	// finalCandidate is the last candidate of a finished run, until the result is known, which it may be.
 	finalCandidate atomic.Pointer[downloadedVersion]
+	// taskFloor is the newest version that a task may have had, also before a restart or the loss of the disk.
+	taskFloor atomic.Pointer[runVersion]
 	// finishedTask is the last task of a finished run that this process has issued.
 	finishedTask atomic.Pointer[Task]
 

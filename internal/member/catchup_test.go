@@ -34,7 +34,7 @@ func startCatchUp(t *testing.T) *catchUpFixture {
 	f.createRun(func(settings *protocol.RunSettings) {
 		settings.QuorumPercent, settings.TrainingSeconds, settings.SlowestLinkMbit = 50, shortestTrainingSeconds, 1000
 		settings.CheckpointInterval, settings.VersionRetention, settings.PayloadRetention = 2, 2, 2
-		settings.Learning.PartitionPeriod, settings.Learning.StepRatio = 4, 0.3
+		settings.Learning.PartitionPeriod, settings.Learning.StepRatio, settings.Learning.PreviewRatio = 4, 0.3, 1.5
 	})
 	f.other.startAgent()
 	return f

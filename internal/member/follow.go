@@ -62,6 +62,7 @@ func (a *agent) waitUntil(ctx context.Context, condition func() bool) bool {
 
 // publishView forgets earlierMark, which was recorded before the request for view, because a restore may have lost it.
 func (a *agent) publishView(view client.View, earlierMark *protocol.StateMark) error {
+	a.taskFloor.CompareAndSwap(nil, &runVersion{view.Run, view.Version}) // No earlier process has seen a later version.
 	previous := a.view.Swap(&timedView{View: view, receiveTime: time.Now()})
 	a.recordedMark.CompareAndSwap(earlierMark, nil)
 	if held := a.state.Load().Run.Version; held != nil && view.Round != nil {

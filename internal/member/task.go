@@ -134,8 +134,18 @@ func (a *agent) describeTask(view *timedView, current *state, mode TrainerMode) 
 		if task.IsStandby = view.Member.IsStandby && run.Residual != nil; run.Version.Number+schedule.MaximumVersionLag < view.Version {
 			task.Version = run.Version.Number
 		}
+		if floor := a.taskFloor.Load(); floor != nil && floor.run == run.ID {
+			if task.Version = max(task.Version, floor.version); task.Version > run.Version.Number+schedule.MaximumVersionLag {
+				return nil
+			}
+		}
 	}
 	return task
+}
+
+type runVersion struct {
+	run     protocol.RunID
+	version uint32
 }
 
 // getTaskLagLimit returns how many versions a pipelined member may be behind to get the task of round. One that cannot
@@ -203,6 +213,7 @@ func (a *agent) issueTask(previousID string, mode TrainerMode) (*Task, error) {
 	if err := a.prepareTask(view, task); err != nil {
 		return nil, fmt.Errorf("prepare the task of round %d: %w", task.Round, err)
 	}
+	a.taskFloor.Store(&runVersion{task.Run, task.Version})
 	task.ResultPath = a.getPath(run, kindDelta, task.Sequence)
 	trainingTime := a.planner.PlanTraining(view.View, time.Since(view.receiveTime))
 	a.trainingEnd.Store(new(time.Now().Add(trainingTime)))
