@@ -10,6 +10,8 @@ A prototype in the simulator rounded each version in a closed loop, and charged 
 | A step of 3 | 14,400 | 95 | 3.7041 |
 | A step of 1.5, in rounds of 7 s | 21,300 | 162 | 3.6880 |
 
+The figures below are for a `preview_ratio` of 1.5. The default later became 3, at which a difference is about a third smaller.
+
 ## Format
 
 | Question | Options | Choice |
@@ -69,3 +71,9 @@ Instead the exact last version becomes the best if most voters find it no worse 
 download the nominee, and only exact losses decide. The start is always exact, since version 0 has no preview.
 
 A trainer must declare that it takes previews. Giving them to every trainer under `version_path` would have made their losses look like those of versions.
+
+## A task went back by one version
+
+A fault test saw a task for version 21 after one for 22. A lagging member's task names its held version, but an earlier task can name the next one, and after
+the loss of its disk a member starts from a keyframe that is older still. Inferring the earlier version from the stored task fails for a repeated task and for a lost disk.
+The agent now keeps a floor: the version of its first view, raised by each task. A member more than one version below it gets no task yet.

@@ -64,6 +64,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	cluster.createRun(func(settings *protocol.RunSettings) {
 		settings.QuorumPercent, settings.TrainingSeconds, settings.Overlap, settings.PayloadRetention = 90, 0, true, 2
 		settings.SlowestLinkMbit, settings.Learning.Compression, settings.Learning.PartitionPeriod = linkMbit, 100, 4
+		settings.Learning.PreviewRatio = 1.5
 		settings.Learning.DeltaBoundRatio = 1 / (60 * *catchUpLevels) // Every delta reaches the bound, which so sets the grid.
 	})
 	// measureRounds reports the mean and the longest time between versions until isDone.
