@@ -82,6 +82,11 @@ eight ranges at a time; one connection carries 253 Mbit/s at 80 ms. A publicatio
 `BenchmarkUpload` takes 12.8 ms for an update of 0.38 MB on three stores, on a busy machine: validation 5.5, creating three files 1.4, five SHA-256 passes 1.0, and the rest sockets, TLS and the scheduler.
 The local copy's hash is redundant, and worth 0.7 ms at 1.3 MB. It stays because all copies then take one path.
 
+A profile of 27 stores on four cores (200 x 40M) found 51% of their time in TLS handshakes. A slice read whose three stores were late went on to ask all others, each on a new connection.
+Asking only the named stores for the first 10 s left 32%, and the merge's share rose from 4% to 16% (the first 50 s of one starved run each; the effect on a round was not measured).
+The rest is probably cold connection pools, and hedged reads whose cancellation closes their connection.
+Batching the slice requests would gain little: a slice of 1/27 takes 0.9 ms to add, 0.1 ms to parse and 0.025 ms to cut.
+
 ## The checksum's key
 
 A store that validates must compute the keyed checksum, and the same machine merges. A key that the mergers lack would need a second validation elsewhere (14 ms per update at 40M),

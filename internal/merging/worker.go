@@ -32,6 +32,8 @@ const (
 	maximumRequestSize = 1 << 20
 	// readTimeout ends a read that no store answers.
 	readTimeout = time.Minute
+	// namedStoresTimeout is how long a read asks only the stores that its payload names, unless they all fail sooner.
+	namedStoresTimeout = 10 * time.Second
 	// A read that all stores refuse is repeated for readRetryPeriod, which outlasts an election, so that its session keeps its sums.
 	readRetryPeriod, readRetryInterval = 3 * time.Second, 250 * time.Millisecond
 )
@@ -167,8 +169,17 @@ func readFromStores[T any](ctx context.Context, w *Worker, directory placement.D
 		}
 		return parse(content)
 	}
+	sources := w.listSources(directory, payload)
+	// The other stores rarely have the payload, and asking each of them whenever its own are late would open a connection to each.
+	if count := len(payload.Stores); count > 0 && count < len(sources) {
+		namedContext, cancel := context.WithTimeout(ctx, namedStoresTimeout)
+		defer cancel()
+		if result, err := client.FetchHedged(namedContext, &w.hedger, sources[:count], fetch); err == nil {
+			return result, nil
+		}
+	}
 	for startTime := time.Now(); ; {
-		result, err := client.FetchHedged(ctx, &w.hedger, w.listSources(directory, payload), fetch)
+		result, err := client.FetchHedged(ctx, &w.hedger, sources, fetch)
 		if err == nil {
 			return result, nil
 		}
