@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -22,6 +23,9 @@ const faultAgentCount, faultAgentRosterCount = 2, 5
 
 // oldClientCount is the default of --old-clients, for a roster of at least oldClientRosterCount.
 const oldClientCount, oldClientRosterCount = 2, 100
+
+// Above largeParameterCount, the heap is mostly weights, and the default collector would double it.
+const largeParameterCount, largeGCPercent = 100_000_000, 25
 
 func newBenchCommand() *cobra.Command {
 	var options bench.Options
@@ -145,6 +149,9 @@ names them as unavailable.`,
 
 func runBench(command *cobra.Command, options bench.Options, condition bench.StopCondition) (err error) {
 	ctx := command.Context()
+	if options.ParameterCount > largeParameterCount {
+		debug.SetGCPercent(largeGCPercent)
+	}
 	session, err := bench.StartSession(ctx, options)
 	if err != nil {
 		return err

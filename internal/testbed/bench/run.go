@@ -15,7 +15,9 @@ import (
 const (
 	// finalCheckTimeout bounds the last checks, and the wait for the agents after the last fault.
 	finalCheckTimeout = 2 * time.Minute
-	pollPeriod        = 50 * time.Millisecond
+	// releaseTimeout allows for one revocation after the other across regions.
+	releaseTimeout = time.Hour
+	pollPeriod     = 50 * time.Millisecond
 )
 
 // Report is the result of a benchmark. docs/load-generator.md defines each key.
@@ -91,10 +93,6 @@ func (s *Session) FinishRun(ctx context.Context) Report {
 	err := s.waitForAgents(ctx)
 	if err == nil {
 		report.AuditRecordCount, err = s.Workload.CheckEnd(ctx)
-	}
-	if err == nil && s.Cluster == nil {
-		err = s.Workload.ReleaseCluster(ctx)
-		s.isReleased = err == nil
 	}
 	if err != nil {
 		s.Workload.Checker.ReportViolation(history.Availability, "final checks: %v", err)

@@ -57,8 +57,6 @@ type Session struct {
 	options Options
 	agents  []*localcluster.Process
 	sampler *sampler
-	// isReleased is true once the run and the members on a given cluster have ended.
-	isReleased bool
 }
 
 // StartSession sets a benchmark up. The caller must call Close.
@@ -190,8 +188,8 @@ func (s *Session) Close() (err error) {
 	}
 	if s.Cluster != nil {
 		err = s.Cluster.Close()
-	} else if s.Workload != nil && !s.isReleased {
-		ctx, cancel := context.WithTimeout(context.Background(), finalCheckTimeout)
+	} else if s.Workload != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 		defer cancel()
 		err = s.Workload.ReleaseCluster(ctx)
 	}
