@@ -25,6 +25,10 @@ const (
 	pollPeriod       = 10 * time.Millisecond
 )
 
+// fullRosterSlots bounds the tests with fullMemberCount members that run at once. A member has connections to coordinators,
+// stores and caches, so all of them together would exceed 20,000 file descriptors.
+var fullRosterSlots = make(chan struct{}, 2)
+
 // TestMain runs four tests at a time even on two cores, because they mostly wait for timeouts.
 func TestMain(m *testing.M) {
 	if err := flag.Set("test.parallel", strconv.Itoa(max(4, runtime.GOMAXPROCS(0)))); err != nil {
@@ -57,6 +61,10 @@ type fixture struct {
 func startFixture(t *testing.T, options bench.Options) fixture {
 	t.Helper()
 	t.Parallel()
+	if options.MemberCount >= fullMemberCount {
+		fullRosterSlots <- struct{}{}
+		t.Cleanup(func() { <-fullRosterSlots })
+	}
 	injector := new(faults.Injector)
 	options.Directory, options.Binary, options.Injector = t.TempDir(), clustertest.GetBinary(t), injector
 	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
