@@ -36,3 +36,15 @@ At the measured 0.2 s per 1.6 MB they need 500 CPU seconds a round, so **one suc
 silent request opened connections to other replicas, and half of the coordinators' time went to handshakes.
 
 With a tenth of the parameters and of the links, before the fixes of reassignment and leadership transfer, `large` had rounds of 13, 25, 24 and 10 s, and `many` (with full server links) of 31, 23, 14 and 10 s.
+After them:
+
+| Run | Between versions, s | From the close to the version, s | Reassigned; leader changes | Busy cores |
+| --- | --- | --- | --- | --- |
+| `large` at a tenth, servers of 100 Mbit/s | 14.0 | 5.5 | 24; 1 | 14 |
+| `many` at a tenth, servers of 1 Gbit/s | 13.9 | 7.4 | 25; at least 3 | 26 |
+
+In the first, each coordinator sends 62 to 73 MB a round, which is half of its link and as much as a store; where those bytes go was not determined. In the second the merge takes 6 to 8 s with a tenth
+of the bytes, so its cost is per update and not per byte. [Separate machines](separate-machines.md) ran the full sizes.
+
+`huge` with 9 stores had three versions checked, with 11 GB in a coordinator, 1.2 GB in a store and 39 GB in the generator. It was then killed, probably for the machine's memory, which also held all data. The generator
+now collects garbage at 25% growth; that was not measured. Scaling with twice the stores was not obtained: 12 stores of 25 Mbit/s saved 2.0 MB/s, and the run with 6 exceeded its time limit.
