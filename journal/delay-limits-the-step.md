@@ -1,6 +1,6 @@
 # The delay limits the step
 
-**Problem.** At a third of DiLoCo's time a run has half of its tokens, so it needs nearly the token efficiency of centralized training. It had 0.7 of that.
+**Problem.** At a third of DiLoCo's time a run has half of its tokens, so it needs nearly the token efficiency of centralized training. It needed 1.4 times the tokens.
 
 **Method.** Figures are validation losses of seed 1 from a *model* without a cluster: pythia-14m in bfloat16 kernels, a softmax over 768 sampled classes per sequence, a port of the
 quantizer and the plan, previews, the whole map in the coordinates, and no divergence limit. `quick` lasts 1,227 s, in 164 rounds of 7 s with 1.9M tokens, and takes 5 core-minutes.
@@ -28,10 +28,11 @@ With a delay of 7 to 10 rounds, that is stable only because the step-ahead and t
 | Change | `quick` | Elsewhere |
 | --- | --- | --- |
 | Anneal the members' own steps, not their deltas | -0.002 | |
-| With that, 1.5 times the change, annealed over 0.9 of the run. The larger change alone gives +0.001 | -0.005 more | @ELSEWHERE@ |
+| With that, 1.5 times the change, annealed over 0.9 of the run. The larger change alone gives +0.001 | -0.005 more | See below |
 | Preview ratio 3, in rounds of 5.9 s. Ratio 5 in 5.3 s gains no more | -0.005 | +0.003 in rounds of ten minutes, which do not get shorter |
 
 The divergence limit must be annealed too: where it sets the rate, the last version of `test_learning.py` otherwise moved 0.69 nats.
+So must the rehearsal of conversations. At full strength it undid the small last steps: the improvement in `test_rehearsal.py` was 0.4 to 2.7 in four runs, against 2.0 to 2.6 before, and is 2.9 to 3.3 in ten with `change_anneal`.
 The shrinkage's ratio went from 6 to 5 because its strength now falls from the first round; 3 to 6 are equal.
 
 ## What failed
@@ -43,7 +44,7 @@ The shrinkage's ratio went from 6 to 5 because its strength now falls from the f
 | Start half of the ranks from B instead of A | 0.000 | +0.008 |
 | Start A nearer to the leading input directions; A of 0.55 to 1.4 times the size | | -0.007, then 0.000 in a repeat; no gain |
 | Calibrate on the training text | -0.004 | -0.003 |
-| Whitening power 0.7; an output side with a third of the threshold's resolution | | +0.010; 0.000 with 3% more tokens |
+| Whitening power 0.7; a threshold of 1 instead of 0.3 on the output side | | +0.010; 0.000 with 3% more tokens |
 | One second moment per row, not per value | +0.002 | +0.002 |
 | Clip each token's output gradient at 2 times the mean norm; at the mean (0.5M tokens) | 0.000; +0.5 | |
 | A slow momentum of 2 times the delta, over a fifth of the run; with half the change | | +0.035; +0.005 |
@@ -51,7 +52,7 @@ The shrinkage's ratio went from 6 to 5 because its strength now falls from the f
 | Step ahead by the recent own deltas instead of the residual; along the versions' velocity | | -0.002; +0.001 |
 | Period 1 or 2, whose download is 4 or 2 times larger; period 6 in shorter rounds | | -0.002; +0.001 |
 | Save those who have waited longest for the round's partitions | | -0.001; with decay 1, +0.005 |
-| Uploads of 160 to 210 times compression, in rounds of 5.3 to 4.3 s | | -0.003 to -0.006, as much as the coarser preview; both together were not better |
+| Uploads of 160 to 210 times compression, in rounds of 5.3 to 4.3 s | | -0.003 to -0.006, as much as the coarser preview |
 
 A map renewed during the run, averaging of versions and full duplex were not run. Duplex would save DiLoCo a fifth of its time, and an instant version gains us only 4%.
 
@@ -62,6 +63,20 @@ A map renewed during the run, averaging of versions and full duplex were not run
 - That the sharp directions can be removed. In each matrix, 60 to 90% of the five sharpest lie in one input direction, mostly the mean input.
   But that direction also carries signal, and behind the five come hundreds that are too sharp for the delay.
 
-## Long runs and long rounds
+## Other workloads
 
-@LONG@
+Each lasts a third of DiLoCo's time, with the preconditioner's lower costs. *New* has the annealed steps. DiLoCo's losses are from the simulator, and the model was 0.009 too low on `quick`.
+
+| Model | Before | New, 1.5 times the change, decay 1 | Other runs | DiLoCo |
+| --- | --- | --- | --- | --- |
+| `scale` | | 3.614 | | 3.631 |
+| `long` | 3.599 | 3.590 | 1.3 times the change and 1.4 times the gain: 3.590 | 3.577 |
+| `tokens` | 3.649 | 3.678 | Preview ratio 3, decay 0.97 and 1.15 times the change: 3.653; 0.8 times: 3.657; 1.15 times with 0.65 of the gain: 3.648 | 3.646 |
+| 16 members, 20 rounds of ten minutes, 3.4M tokens | 3.753 | | Preview ratio 3 and 1.15 times: 3.761; 1.7 times: 3.761; 1.15 times with 0.45 of the gain: 3.772 | |
+
+The larger change oscillates with 16 members, so rosters below 40 get up to a quarter less. That rule rests on `tokens` alone, where the cause may be the tokens per delta instead.
+**Even so, the new defaults cost about 0.005 with 16 members.** A lower gain recovers that on `tokens` and loses in long rounds, so it is not a default.
+
+**Rounds of ten minutes** reach with 3.4M tokens less than short rounds with 1.9M. No step size changes that. With 8 times the upload the versions oscillate (3.770),
+so the unsent residual is what keeps this gain stable. The probable limit is the 20 sequential steps, without DiLoCo's momentum; that was not isolated.
+**Long runs** were not explained. The shrinkage's bias and the map of version 0 are the untested candidates.

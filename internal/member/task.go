@@ -74,6 +74,8 @@ type Task struct {
 	DivergencePerToken float64 `json:"divergence_per_token"`
 	// Gain is the factor that the agent applies to the delta, including the annealing.
 	Gain float64 `json:"gain"`
+	// ChangeAnneal is that of the round's plan.
+	ChangeAnneal float64 `json:"change_anneal,omitzero"`
 }
 
 func formatTaskID(run protocol.RunID, round uint32, sequence uint64) string {
@@ -221,6 +223,7 @@ func (a *agent) issueTask(previousID string, mode TrainerMode) (*Task, error) {
 	task.LocalDivergence, task.RoundChange = view.Round.Plan.LocalDivergence, view.Round.Plan.RoundChange
 	task.NoiseTokens, task.Gain = view.Round.Plan.NoiseTokens, view.Round.Plan.Gain*view.Round.Plan.Anneal
 	task.Progress, task.RemainingRounds = view.Round.Progress, cmp.Or(view.Round.RemainingRounds, max(1, task.Rounds-int(task.Version)))
+	task.ChangeAnneal = view.Round.Plan.ChangeAnneal
 	task.RosterCount = view.Round.RosterCount
 	task.OverlapSeconds = schedule.GetOverlapLimit(view.Round).Seconds()
 	return task, nil

@@ -23,7 +23,9 @@ type Plan struct {
 	// A member sets residual = Decay*residual + Gain*Anneal*delta.
 	Gain   float64 `json:"gain"`
 	Anneal float64 `json:"anneal"`
-	Decay  float64 `json:"decay"`
+	// ChangeAnneal is the annealing that RoundChange includes, or 0 without one. It applies to a member's corrections too.
+	ChangeAnneal float64 `json:"change_anneal,omitzero"`
+	Decay        float64 `json:"decay"`
 	// DecaysAfterSave limits Decay to the first delta after each of the member's saved updates.
 	DecaysAfterSave bool `json:"decays_after_save,omitzero"`
 	// Local training starts at version + StepAhead*residual/Gain.

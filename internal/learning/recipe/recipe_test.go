@@ -59,6 +59,7 @@ func TestAnnealingShrinksThePlannedChangeOrElseTheGain(t *testing.T) {
 		plan, full = PlanRound(settings, calibrated, input), PlanRound(constant, calibrated, input)
 		require.InEpsilonSlice(t, []float64{1, expected * full.RoundChange, expected * full.LearningRate, expected * full.DeltaBound},
 			[]float64{plan.Anneal, plan.RoundChange, plan.LearningRate, plan.DeltaBound}, 1e-9)
+		require.InEpsilon(t, expected, plan.ChangeAnneal, 1e-9)
 		require.InEpsilon(t, expected*expected*full.LocalDivergence, plan.LocalDivergence, 1e-9)
 	}
 }

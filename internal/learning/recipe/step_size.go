@@ -87,7 +87,7 @@ func computeAnnealing(settings Settings, input RoundInput) float64 {
 // in many rounds earlier.
 func applyAnnealing(p *Plan, anneal float64, input RoundInput) {
 	if p.Anneal = anneal; p.RoundChange > 0 {
-		p.Anneal, p.RoundChange, p.LearningRate = 1, anneal*p.RoundChange, anneal*p.LearningRate
+		p.Anneal, p.ChangeAnneal, p.RoundChange, p.LearningRate = 1, anneal, anneal*p.RoundChange, anneal*p.LearningRate
 		p.LocalDivergence *= anneal * anneal // It is quadratic in the change, and sets the rate of some runs.
 	}
 	if remainingCount := float64(max(1, input.TotalRoundCount-input.TrainedRoundCount)); anneal < 1 && p.Decay < 1 {

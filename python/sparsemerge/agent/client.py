@@ -75,6 +75,7 @@ class Task:
     standby: bool = False
     preview_path: str = ""
     is_preview: bool = False
+    change_anneal: float = 1
 
 
 @dataclasses.dataclass(frozen=True)

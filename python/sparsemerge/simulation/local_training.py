@@ -188,7 +188,9 @@ class LocalTraining:
         if schedule.step_count:
             if self.rehearsal and self.rehearsal.has_conversations:
                 seed = int(generator.integers(2**63))
-                self.trainer.correct_adapter(weights.adapter, self.rehearsal, job.controller.token_count, seed)
+                self.trainer.correct_adapter(
+                    weights.adapter, self.rehearsal, job.controller.token_count, seed, job.sizes.change_anneal
+                )
             example_count = (job.controller.previous_step_count + schedule.step_count) * self.options.batch_size
             job.controller.finish_round(weights, schedule.step_count, example_count / len(job.member.rows))
             delta, scale = weights.take_delta(job.has_int8_delta)

@@ -148,12 +148,14 @@ class BatchedTrainer:
         """Returns the divergence of the predictions of `adapter` from those of `reference`."""
         return self.compute_predictions(reference, tokens).compute_divergence(self.compute_predictions(adapter, tokens))
 
-    def correct_adapter(self, adapter: torch.Tensor, rehearsal: Rehearsal, token_count: int, seed: int) -> None:
+    def correct_adapter(
+        self, adapter: torch.Tensor, rehearsal: Rehearsal, token_count: int, seed: int, anneal: float = 1
+    ) -> None:
         """Applies the rehearsal of a round of `token_count` tokens in place."""
         leaf = adapter.detach().requires_grad_()
         parts = dict(zip(self.layout.names, (part for _, part in self.layout.split_values(adapter)), strict=True))
         call_model = functools.partial(self._call_model, leaf)
-        rehearsal.correct_tensors(call_model, [leaf], parts, token_count, random.Random(seed))
+        rehearsal.correct_tensors(call_model, [leaf], parts, token_count, random.Random(seed), anneal)
 
     def _call_model(self, values: torch.Tensor, **inputs: Any) -> Any:
         entries = zip(self.layout.names, self.layout.model_names, self.layout.split_values(values), strict=True)

@@ -62,13 +62,12 @@ class Rehearsal:
         limit = max(DAMAGING_DIVERGENCE, DAMAGING_RATIO * self._divergence_limit)
         return (divergence.clamp(min=0) / limit + end_loss.clamp(min=0) / DAMAGING_END_LOSS).item()
 
-    def correct_model(self, token_count: int) -> None:
+    def correct_model(self, token_count: int, anneal: float = 1) -> None:
         """Applies correct_tensors to the model after a round of `token_count` tokens. Every process calls it."""
         layout = self._layout
         trainable = {name: item for name, item in zip(layout.names, layout.tensors, strict=True) if item.requires_grad}
-        run_on_main(
-            lambda: self.correct_tensors(self._model, [*trainable.values()], trainable, token_count, random.Random())
-        )
+        leaves = [*trainable.values()]
+        run_on_main(lambda: self.correct_tensors(self._model, leaves, trainable, token_count, random.Random(), anneal))
         if count_processes() > 1:
             layout.load_values(broadcast_tensor(layout.get_values()))
 
@@ -79,25 +78,27 @@ class Rehearsal:
         named_tensors: dict[str, torch.Tensor],
         token_count: int,
         generator: random.Random,
+        anneal: float = 1,
     ) -> None:
         """Moves `leaves`, which `call_model` reads, toward the base model. `named_tensors` share their memory.
 
         A gradient step per conversation restores what all answers have lost, such as their end. The remaining
         divergence has too many directions for a few conversations to find, so above its limit the adapter shrinks.
+        `anneal` scales both as it does the training steps, which they would otherwise undo at the end of a run.
         """
         indices = range(HELD_OUT_COUNT, len(self._conversations))
         divergences = []
         with disable_dropout(self._model), torch.enable_grad():
             for index in generator.sample(indices, min(CONVERSATION_LIMIT, len(indices))):
                 divergence, end_loss = self._compare_answer(call_model, index)
-                _take_polyak_step(divergence.sum(), leaves)
+                _take_polyak_step(divergence.sum(), leaves, anneal)
                 divergences.append(divergence.detach())
                 if end_loss < DAMAGING_END_LOSS and len(divergences) >= token_count // TOKENS_PER_CONVERSATION:
                     break
         if (mean := torch.cat(divergences).mean().item()) > self._divergence_limit:
             excess = 1 - math.sqrt(self._divergence_limit / mean)
             for name in filter(is_output_factor, named_tensors):
-                named_tensors[name].detach().mul_(1 - SHRINKAGE_RATE * excess)
+                named_tensors[name].detach().mul_(1 - anneal * SHRINKAGE_RATE * excess)
 
     def _compare_answer(self, call_model: Callable[..., Any], index: int) -> tuple[torch.Tensor, torch.Tensor]:
         """Returns the divergence from the base model at each token of an answer, and the added loss of the last."""
@@ -119,13 +120,13 @@ class Rehearsal:
         return logits[0, -len(answer) :].log_softmax(-1, torch.float32)
 
 
-def _take_polyak_step(loss: torch.Tensor, leaves: Sequence[torch.Tensor]) -> None:
-    """Takes the shortest step that would bring a linear `loss` to its minimum of 0, which needs no learning rate."""
+def _take_polyak_step(loss: torch.Tensor, leaves: Sequence[torch.Tensor], factor: float) -> None:
+    """Takes `factor` times the shortest step that would bring a linear `loss` to its minimum of 0."""
     gradients = torch.autograd.grad(loss, leaves, materialize_grads=True)
     squared_norm = sum(gradient.square().sum().item() for gradient in gradients)
     if loss > NEGLIGIBLE_DIVERGENCE and 0 < squared_norm < math.inf:
         for leaf, gradient in zip(leaves, gradients, strict=True):
-            leaf.detach().sub_(gradient, alpha=loss.item() / squared_norm)
+            leaf.detach().sub_(gradient, alpha=factor * loss.item() / squared_norm)
 
 
 def _group_tokens(log_probabilities: torch.Tensor, candidates: torch.Tensor) -> torch.Tensor:

@@ -300,7 +300,7 @@ class RoundLoop:
         # A correction would hide from _write_delta that the steps have changed nothing.
         if self._rehearsal.has_conversations and self._change.compute_rms():
             start_time = time.monotonic()
-            self._rehearsal.correct_model(self._controller.token_count)
+            self._rehearsal.correct_model(self._controller.token_count, self._controller.sizes.change_anneal)
             self._token_count, self._rehearsal_seconds = 0, time.monotonic() - start_time
 
     def _submit_zero_delta(self) -> None:

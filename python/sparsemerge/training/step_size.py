@@ -67,6 +67,7 @@ class StepSizes:
     remaining_rounds: int = 1
     roster_count: int = 1
     progress: float = 0
+    change_anneal: float = 1
 
     @property
     def has_shrinkage(self) -> bool:
@@ -82,7 +83,8 @@ class StepSizes:
         trained_round_count = task.rounds - task.remaining_rounds
         number = trained_round_count + 1 if task.rounds and 0 <= trained_round_count < task.round else task.round
         sizes = task.learning_rate, task.local_divergence, task.round_change, task.noise_tokens
-        return cls(*sizes, number, max(1, task.remaining_rounds), task.roster_count, task.progress)
+        remaining_count = max(1, task.remaining_rounds)
+        return cls(*sizes, number, remaining_count, task.roster_count, task.progress, task.change_anneal)
 
 
 @dataclasses.dataclass
