@@ -29,9 +29,10 @@ const (
 // stores and caches, so all of them together would exceed 20,000 file descriptors.
 var fullRosterSlots = make(chan struct{}, 2)
 
-// TestMain runs four tests at a time even on two cores, because they mostly wait for timeouts.
+// TestMain runs four tests at a time even on two cores, because they mostly wait for timeouts. It runs at most twelve,
+// because the proxies of each hold several hundred file descriptors of this process.
 func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", strconv.Itoa(max(4, runtime.GOMAXPROCS(0)))); err != nil {
+	if err := flag.Set("test.parallel", strconv.Itoa(min(max(4, runtime.GOMAXPROCS(0)), 12))); err != nil {
 		panic(err)
 	}
 	clustertest.RunTests(m)
