@@ -1,28 +1,53 @@
 # Independent check of a record, for 0.6.0
 
-A model that wrote none of the code wrote a member client, a payload codec and a checker from `docs/protocol.md` and `docs/encoding.md`. It recorded 16 such clients
-and two real agents in 8 series, with 3 or 5 coordinators and 131,072 parameters on one busy machine. Each series began on 0.5.0 and was upgraded under load, in three
-while one old coordinator was paused. Two later series, with that coordinator down, found no violation either. The checker detects each of 31 errors that were planted in a record.
+Models that wrote none of the checked code wrote member clients, the codecs and a checker from `docs/`. Each series records 16 such clients and two real agents,
+with 131,072 parameters on one busy machine. It begins on 0.5.0 and is upgraded under load. The checker is not in the repository.
 
-| Faults | Key epochs | Revoked or replaced coordinators | Restores | Versions, recomputed bit for bit | Merged updates | Receipts | Views | Excerpts |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 735 | 325 | 30 | 13 | 2,305 | 24,653 | 46,438 | 91,856 | 12,574 |
+## With stores, previews and caches
 
-The faults were kills, pauses, empty and old disks, and lost runtime markers. Of 81 runs with true, false, missing and minority reports, each had the expected result
-or none. None of 11,646 requests with an invalidated key or invitation was accepted.
+The earlier client and checker first ran unchanged: 178 versions under 43 faults had no violation, so a client of 0.5.0 still works.
+Twelve of the clients then also used stores, resumed and stalled uploads, standby, previews and caches. Their author had read the store's source in search of faults, and took the rule for resumed uploads from a draft of the protocol's page.
 
-**Result.** No lost update, and no wrong version, receipt or result. One report was an error of the harness, which replaced a `node.toml` while its node started.
-Another was a `stale` update whose resend got `bad_signature` after a reinvitation, as the protocol states; the checker now allows that case.
+| Promise | Check |
+| --- | --- |
+| A saved update is durable on a majority | At each client update's first receipt, a majority of the replicas' disks has the file, counting those erased since it was sent |
+| It is merged once, and its payload stays | Every version is recomputed bit for bit. `evidence` has every payload of the last 120 rounds |
+| `cluster wait` and `remove-aggregator` wait for the refill | Afterwards the replica's disks have the last 500 acknowledged payloads, or those of the removed store |
+| A preview follows from its version, and is never one | Its digest, error and grids are recomputed. Sampled differences and keyframes are decoded, and have one digest on all replicas. Checkpoints, exports and a trainer without previews get exact weights |
+| A cache obeys revocations, and serves no update or full manifest | Requests with invalidated keys, also to caches that were paused during the command |
+| Standby leaves a quorum, and ends before the deadline | All views |
 
-**What the deleted tests showed.** The record missed the one real fault, because all of its members were there from version 0. The property test of the earlier tally,
-ported to the paired evaluation, showed that [a minority could freeze the best version](paired-evaluation.md). Five rules of that evaluation could be removed without
-a failure of any unit test, and a new kind of fault had changed every seed's schedule. The schedules are restored, and so are the tests of four of those rules.
+The faults were kills, pauses, and old and empty disks of stores, coordinators and whole replicas, many right after a receipt. Stores were added and removed, and clusters restored.
+To *lose a minority*, the stores of one minority were paused, and every machine of another was destroyed after the next receipt.
 
-**Costs that remain.**
+| Series, after the fixes below | Faults | Lost minorities | Versions | Merged updates | Payloads found in `evidence` |
+| --- | --- | --- | --- | --- | --- |
+| 3 replicas | 57 | 1 | 246 | 2,641 | 3,023 |
+| 3 replicas, a new cluster, updates above 128 KiB | 16 | 1 | 111 | 1,210 | 1,903 |
+| 5 replicas; ended at the third finding | 50 | 1 | 254 | 2,709 | 2,162 |
+| 5 replicas | 30 | 2 | 174 | 1,903 | 2,827 |
 
-- The wait for an undecided result starts again after each outage. With a fault every few seconds, `run continue` took 258 s and 343 s, and one series ended when it exceeded 400 s.
-  Later series inject no fault during that wait.
+No update was lost, and no version, preview or receipt was wrong. The checker detects each of 51 errors planted in a record. It also detects three faults planted in the product:
+a receipt after one copy (seen in only one receipt, because the other copies are quick), no repair, and grants that outlast a revocation.
+
+| Finding | Found by | State |
+| --- | --- | --- |
+| **A stalled upload hid a missing payload, and three removals of stores lost an acknowledged update** | Reading the store, and then a directed scenario. Its first version missed it, because an upload is passed on in chunks of 128 KiB | Fixed |
+| **A cache served a replaced key after the command had returned** | A test under load. The first fix closed three gaps, and the record then showed the fourth | [Fixed](download-caches.md) by the checker's author, so not independently checked |
+| A coordinator's replacement waits while all stores of its replica are lost | Losing two of five replicas | Documented: replace the stores first |
+| `run continue` of an upgraded run kept `preview_ratio = 0` | The unchanged series | An upgrade step |
+
+Three reports were errors of the check: the standby of an absent member in round 1, refusals beyond eight per round, which are counted without their run,
+and a count of files during the harness's shutdown. Two honest clients missed 10 and 11 rounds in a row, while their uploads failed on paused or lost servers, so that they saw few of those rounds.
+
+## Before the stores
+
+Eight series with 735 faults, 325 key epochs, 30 revoked or replaced coordinators and 13 restores recorded 2,305 versions with 24,653 updates, without a violation.
+Of 81 runs with true, false, missing and minority reports, each had the expected result or none. That record missed one fault, because all of its members were there from version 0:
+a ported property test showed that [a minority could freeze the best version](paired-evaluation.md). These costs remained:
+
+- The wait for an undecided result starts again after each outage. With a fault every few seconds, `run continue` took 258 s and 343 s, and once over 400 s. Later series inject no fault during that wait.
 - Two inflated and negated deltas limit a member until round 72 at the default decay, in the screening fixture. With the discard of 0.5.0 the test required an end before round 40.
 - A run that is upgraded on a plateau delivers its best version, because that becomes the start, against which there is no tolerance.
 
-**Not covered:** partitions, power losses, clock steps, private runs, real trainers, and the inclusion bound. An honest client missed at most 9 rounds in a row.
+**Not covered:** partitions, power losses and therefore a missing `fsync`, clock steps, private runs, real trainers, compressed checkpoints, uploads beyond a store's memory budget, and the inclusion bound.
