@@ -24,8 +24,12 @@ var (
 
 // startTrainer runs a pipelined trainer that submits a delta at the end of each task's training time, until the benchmark ends.
 func (m *testMember) startTrainer() {
-	m.trainer.Mode = member.ModePipelined
 	levels, _ := m.generateInt8Delta(m.id)
+	m.startTrainerWithLevels(levels)
+}
+
+func (m *testMember) startTrainerWithLevels(levels []byte) {
+	m.trainer.Mode = member.ModePipelined
 	done := make(chan struct{})
 	m.t.Cleanup(func() { <-done })
 	go func() {

@@ -31,6 +31,11 @@ func checkPipelinedInclusion(t testing.TB, memberCount, slowCount, roundCount in
 		members = append(members, cluster.joinMember(fmt.Sprintf("firm %03d", index), proxyURL))
 		members[index].startAgent()
 	}
+	// Generating a delta can take several rounds, during which a later trainer would not have started yet.
+	levels := make([][]byte, len(members))
+	for index, m := range members {
+		levels[index], _ = m.generateInt8Delta(m.id)
+	}
 	cluster.createRun(func(settings *protocol.RunSettings) {
 		settings.QuorumPercent, settings.TrainingSeconds, settings.Overlap, settings.PayloadRetention = 60, 0, true, 2
 		settings.SlowestLinkMbit, settings.Learning.Compression = linkMbit, compression
@@ -42,8 +47,8 @@ func checkPipelinedInclusion(t testing.TB, memberCount, slowCount, roundCount in
 		proxy.downloadLimiter.SetLimit(rate.Limit(linkShare * linkMbit * bytesPerMegabit))
 		proxy.isHalfDuplex.Store(true)
 	}
-	for _, m := range members {
-		m.startTrainer()
+	for index, m := range members {
+		m.startTrainerWithLevels(levels[index])
 	}
 	lastSavedRounds, longestStreak, slowSavedCount, startTime := map[uint32]uint32{}, uint32(0), 0, time.Now()
 	for round := uint32(1); round <= uint32(roundCount); round++ {
