@@ -11,6 +11,8 @@ import (
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
+	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/wait"
 )
 
 // Identity describes an enrolled member.
@@ -165,7 +167,10 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 	}
 	err = cluster.RotateKey(ctx, protocol.NewKeyRotation(ed25519.PublicKey(oldKey[ed25519.SeedSize:]), newKey))
 	if protocol.GetCode(err) == protocol.CodeUnauthenticated { // An earlier attempt may have taken effect.
-		newKey, err = selectAcceptedPendingKey(ctx, directory, joined)
+		if newKey, err = selectAcceptedPendingKey(ctx, directory, joined); err == nil {
+			// No answer has confirmed that the caches refuse the old key, so their leases must end first.
+			wait.SleepForDuration(ctx, identity.LeaseDuration)
+		}
 	}
 	if err != nil {
 		discardRefusedKey(ctx, directory, joined, err, hasUnansweredAttempt.Load())

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,8 +68,10 @@ func TestRotationCompletesIfAnEarlierAttemptTakesEffectAfterALaterOne(t *testing
 	require.NoError(t, m.agent.StopProcess())
 	require.NoError(t, m.connectClient().RotateKey(t.Context(), protocol.NewKeyRotation(ed25519.PublicKey(oldKey[ed25519.SeedSize:]), delayedKey)))
 
+	start := time.Now()
 	_, err = member.RotateKey(t.Context(), m.directory)
 	require.NoError(t, err)
+	require.GreaterOrEqual(t, time.Since(start), identity.LeaseDuration, "a cache can serve the old key until its lease ends")
 	_, err = m.connectClient().GetView(t.Context(), "")
 	require.NoError(t, err)
 	require.Empty(t, listPendingKeys(t, m.directory))
