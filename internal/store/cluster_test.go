@@ -50,6 +50,8 @@ type testStore struct {
 	server *httptest.Server
 	// isHung makes the server leave requests unanswered until the test ends.
 	isHung atomic.Bool
+	// losesNextReply does that to one request.
+	losesNextReply atomic.Bool
 }
 
 // startCluster starts one store for each of replicas, with the names aggregator-0, aggregator-1 and so on.
@@ -78,7 +80,7 @@ func (c *testCluster) startStore(name string, replica uint64, dataDirectory stri
 	require.NoError(c, err)
 	handler := started.NewHandler()
 	started.server = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if started.isHung.Load() {
+		if started.isHung.Load() || started.losesNextReply.Swap(false) {
 			<-c.Context().Done()
 			return
 		}

@@ -99,7 +99,9 @@ func (s *Store) callStore(ctx context.Context, address, method, path string, bod
 	if err != nil {
 		return nil, identity.Peer{}, err
 	}
-	request.ContentLength = size
+	if request.ContentLength = size; method == routeAddPayload.GetMethod() {
+		request.Header.Set(protocol.HeaderHeartbeat, "1")
+	}
 	response, err := s.config.Client.Do(request)
 	if err != nil {
 		return nil, identity.Peer{}, err

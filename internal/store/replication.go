@@ -5,19 +5,24 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http/httptrace"
+	"net/textproto"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/placement"
-	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/httpserver"
 )
 
 const (
-	// copyProgressTimeout ends a copy over a failed link. A copy to a failed store ends earlier, once the directory says so.
+	// copyProgressTimeout ends a copy to a hung disk. A copy to a failed store ends earlier, once the directory says so.
 	copyProgressTimeout = 20 * time.Second
-	copyCheckInterval   = 250 * time.Millisecond
+	// copySilenceTimeout ends a copy over a failed link, on which not even the receiver's heartbeats arrive.
+	copySilenceTimeout = 3 * time.Second
+	copyCheckInterval  = 250 * time.Millisecond
 	// laggingUploadLimit bounds the uploads whose copies continue after the receipt. A store fetches later what it then lacks.
 	laggingUploadLimit = 64
 )
@@ -87,7 +92,8 @@ func (r *replication) copyToStore(target placement.Store) (placement.Confirmatio
 	ctx, cancel := context.WithCancelCause(r.ctx)
 	defer cancel(nil)
 	reader := &spoolReader{ctx: ctx, spool: r.spool}
-	go func() { cancel(r.waitForFailure(ctx, target, reader)) }()
+	var hasHeartbeat atomic.Bool
+	go func() { cancel(r.waitForFailure(ctx, target, reader, &hasHeartbeat)) }()
 	if target.Name == r.store.config.Credentials.Name {
 		result := make(chan error, 1)
 		go func() { result <- r.store.writePayload(reader, r.spool.size) }() // A hung disk cannot be interrupted.
@@ -98,7 +104,11 @@ func (r *replication) copyToStore(target placement.Store) (placement.Confirmatio
 			return placement.Confirmation{}, context.Cause(ctx)
 		}
 	}
-	response, peer, err := r.store.callStore(ctx, target.Address, routeAddPayload.GetMethod(), routeAddPayload.FormatPath(),
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		hasHeartbeat.Store(true)
+		return nil
+	}})
+	response, peer, err := r.store.callStore(traced, target.Address, routeAddPayload.GetMethod(), routeAddPayload.FormatPath(),
 		reader, r.spool.size+int64(len(digest.Digest{})))
 	if err != nil {
 		return placement.Confirmation{}, err
@@ -109,13 +119,14 @@ func (r *replication) copyToStore(target placement.Store) (placement.Confirmatio
 }
 
 // waitForFailure returns why a copy should end. It counts intervals, so that a pause of this process does not count.
-func (r *replication) waitForFailure(ctx context.Context, target placement.Store, reader *spoolReader) error {
+func (r *replication) waitForFailure(ctx context.Context, target placement.Store, reader *spoolReader, hasHeartbeat *atomic.Bool) error {
 	select {
 	case <-r.spool.finished:
 	case <-ctx.Done():
 	}
 	ticker := time.NewTicker(copyCheckInterval)
 	defer ticker.Stop()
+	var silentDuration time.Duration
 	for offset, idleDuration := int64(0), time.Duration(0); idleDuration < copyProgressTimeout; idleDuration += copyCheckInterval {
 		select {
 		case <-ticker.C:
@@ -128,9 +139,11 @@ func (r *replication) waitForFailure(ctx context.Context, target placement.Store
 		if current := reader.offset.Load(); current != offset {
 			offset, idleDuration = current, 0
 		}
-		// A store that is cut off receives no directory, and would keep its members for a timeout per attempt.
-		if idleDuration >= identity.LeaseDuration && r.store.config.Credentials.CountConfirmations() < r.directory.ReplicaCount/2 {
-			return fmt.Errorf("the copy to %s made no progress, and no majority of the coordinators answers this store", target.Name)
+		if silentDuration += copyCheckInterval; idleDuration == 0 || hasHeartbeat.Swap(false) || target.Name == r.store.config.Credentials.Name {
+			silentDuration = 0
+		}
+		if silentDuration >= copySilenceTimeout+2*httpserver.GetLoadDelay() {
+			return fmt.Errorf("%s was silent for %s during a copy", target.Name, silentDuration)
 		}
 	}
 	return fmt.Errorf("the copy to %s made no progress for %s", target.Name, copyProgressTimeout)

@@ -214,3 +214,14 @@ func TestStalledTransferHidesNoMissingPayload(t *testing.T) {
 	remaining.assigned[payload.Digest].assignmentTime = time.Now().Add(-arrivalTimeout)
 	require.True(t, remaining.repairPayloads(t.Context()))
 }
+
+// A link that has dropped a reply, and works again, never delivers that reply.
+func TestCopyIsRepeatedAfterItsReplyWasLost(t *testing.T) {
+	c := startCluster(t, 1, 2, 3)
+	c.stores[2].server.Close()
+	c.stores[1].losesNextReply.Store(true)
+	start := time.Now()
+	payload, _ := c.saveUpdate(1, 0)
+	require.Equal(t, []string{"aggregator-0", "aggregator-1"}, payload.Stores)
+	require.Less(t, time.Since(start), copyProgressTimeout)
+}
