@@ -302,8 +302,13 @@ func TestMemberTwoVersionsBehindStillUsesItsTurn(t *testing.T) {
 	proxy.downloadAllowance.Store(0)
 	go func() { _, _ = slow.trainer.GetVector(t.Context(), cluster.run, math.MaxUint32, true) }()
 	slow.submitInt8Delta(slow.waitForTask())
-	fast.waitForStatus("round 3 opens", func(status member.Status) bool { return status.Round == 3 })
-	fast.trainRounds(1)
+	fast.waitForStatus("round 3 opens", func(status member.Status) bool { return status.Round >= 3 })
+	// If this delta is late, the slow member substitutes for it. Either update closes round 3.
+	task := fast.waitForTask()
+	fast.checkVersion(task)
+	if task.Round == 3 {
+		fast.submitDelta(task)
+	}
 	status := slow.waitForStatus("round 4 saves the member", func(status member.Status) bool { return status.LastSavedRound == 4 })
 	require.EqualValues(t, 1, status.Version)
 }
