@@ -294,6 +294,7 @@ func TestMemberTwoVersionsBehindStillUsesItsTurn(t *testing.T) {
 	cluster, proxy := startCluster(t), startProxy(t)
 	slow, fast := cluster.joinMember("slow firm", proxy.URL), cluster.joinMember("fast firm", "")
 	slow.trainer.Mode, fast.trainer.Mode = member.ModePipelined, member.ModeLockstep
+	levels, _ := slow.generateInt8Delta(2) // Under the race detector this takes longer than a round.
 	cluster.createRun(setShortPipelinedRounds)
 	slow.startAgent()
 	fast.startAgent()
@@ -301,7 +302,10 @@ func TestMemberTwoVersionsBehindStillUsesItsTurn(t *testing.T) {
 	slow.getVector(1, false)
 	proxy.downloadAllowance.Store(0)
 	go func() { _, _ = slow.trainer.GetVector(t.Context(), cluster.run, math.MaxUint32, true) }()
-	slow.submitInt8Delta(slow.waitForTask())
+	second := slow.waitForTask()
+	require.NoError(t, os.WriteFile(second.ResultPath, levels, 0o600))
+	require.NoError(t, slow.trainer.SubmitDeltaRequest(t.Context(),
+		member.DeltaRequest{Run: second.Run, Round: second.Round, Sequence: second.Sequence, StepCount: 1, Scale: deltaScale}))
 	fast.waitForStatus("round 3 opens", func(status member.Status) bool { return status.Round >= 3 })
 	// If this delta is late, the slow member substitutes for it. Either update closes round 3.
 	task := fast.waitForTask()
