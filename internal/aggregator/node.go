@@ -100,7 +100,13 @@ func newHandler(credentials *identity.Credentials, server *Server, payloads *sto
 		mux.Handle(string(protocol.RouteSubmitUpdate), restrict(requireLease(hasLease, handleRefusals(uploads.serveUpdate)), identity.RoleMember))
 		mux.Handle(string(protocol.RouteProbeStore), requireLease(hasLease, writeEmptyObject))
 	}
-	acknowledge := restrict(writeEmptyObject, monitors...)
+	acknowledge := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if identity.IsAnonymous(request.TLS) {
+			writeEmptyObject(writer, request)
+		} else {
+			restrict(writeEmptyObject, monitors...).ServeHTTP(writer, request)
+		}
+	})
 	mux.Handle(string(protocol.RouteHealth), acknowledge)
 	mux.Handle(string(protocol.RouteReadiness), requireLease(hasLease, acknowledge))
 	mux.Handle(monitoring.Route, restrict(monitoring.NewHandler(credentials, durations, sizes), monitors...))

@@ -57,7 +57,7 @@ func newCacheOrigin(c *coordinator) (*cacheOrigin, error) {
 func (o *cacheOrigin) assignCaches(view protocol.View, linkMbit float64) []string {
 	var memberCount int
 	o.machine.readState(func(state *round.State) { memberCount = len(state.Members) })
-	return mergepool.AssignCaches(o.pool.ListCaches(), view.Member.ID, float64(memberCount)*view.SlowestLinkMbit, float64(len(view.Coordinators))*linkMbit/2)
+	return mergepool.AssignCaches(o.pool.ListCaches(), view.Member.ID, float64(memberCount)*view.SlowestLinkMbit, float64(len(o.listCoordinators()))*linkMbit/2)
 }
 
 func (o *cacheOrigin) getCacheState() (current shard.CacheState) {

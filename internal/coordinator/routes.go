@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -24,11 +25,16 @@ var acknowledged = struct{}{}
 
 var errInvalidCertificate = protocol.NewRefusal(protocol.CodeUnauthenticated, "the client certificate is expired, revoked or not from this cluster's authority")
 
+// errNotReady tells an anonymous client nothing about the cluster.
+var errNotReady = errors.New("this coordinator has no quorum or is catching up")
+
 // access states who may call a route, and how current the replica's state must be.
 type access struct {
 	roles []identity.Role
 	// allowsUnenrolled admits a member key that is not in the roster.
 	allowsUnenrolled bool
+	// allowsAnonymous admits a client without a certificate.
+	allowsAnonymous bool
 	// skipsBarrier serves the route without a quorum. By default every request starts with a linearizable read barrier.
 	skipsBarrier bool
 	// ignoresState serves the route also before the state is upgraded.
@@ -107,8 +113,8 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteOverrideRecovery, access{roles: operator.roles, skipsBarrier: true}, c.handleOverrideRecovery)
 
 	handle(protocol.RouteStatus, monitor, c.handleStatus)
-	handle(protocol.RouteReadiness, access{roles: monitor.roles, ignoresState: true}, func(*apiCall) (any, error) { return acknowledged, nil })
-	handle(protocol.RouteHealth, probe, func(*apiCall) (any, error) { return acknowledged, nil })
+	handle(protocol.RouteReadiness, access{roles: monitor.roles, allowsAnonymous: true, ignoresState: true}, func(*apiCall) (any, error) { return acknowledged, nil })
+	handle(protocol.RouteHealth, access{roles: probe.roles, allowsAnonymous: true, skipsBarrier: true}, func(*apiCall) (any, error) { return acknowledged, nil })
 	handle(protocol.RouteReplicaStatus, probe, func(*apiCall) (any, error) { return c.getReport(), nil })
 	handle(routePeerState, peer, func(*apiCall) (any, error) { return c.getPeerState(), nil })
 	handle(routeUnreachablePeers, peer, func(call *apiCall) (any, error) { return c.listUnreachablePeers(call.request.Context()), nil })
@@ -147,6 +153,12 @@ func (c *coordinator) newRouteHandler(rule access, serve handler) http.Handler {
 
 func (c *coordinator) authorizeAndServe(call *apiCall, rule access, serve handler) (any, error) {
 	ctx := call.request.Context()
+	if rule.allowsAnonymous && identity.IsAnonymous(call.request.TLS) {
+		if !rule.skipsBarrier && c.waitForBarrier(ctx) != nil {
+			return nil, errNotReady
+		}
+		return serve(call)
+	}
 	if call.peer.Role == identity.RoleNone {
 		return nil, errInvalidCertificate
 	}
@@ -195,7 +207,9 @@ func (c *coordinator) authorizeAndServe(call *apiCall, rule access, serve handle
 // writeRefusal answers with the refusal in err. Any other error is this replica's own, and another one may succeed.
 func (c *coordinator) writeRefusal(call *apiCall, err error) {
 	refusal := protocol.ConvertToRefusal(err)
-	if c.countAccessRefusal(refusal.Code) {
+	// Behind a load balancer, only a new connection leads to another replica.
+	needsOtherReplica := c.Node.MemberAddress != "" && call.peer.Role == identity.RoleMember && !protocol.IsConclusive(refusal) && refusal.RetrySeconds == 0
+	if c.countAccessRefusal(refusal.Code) || needsOtherReplica {
 		call.response.Header().Set("Connection", "close")
 	}
 	call.writeJSON(refusal.Code.GetHTTPStatus(), refusal)

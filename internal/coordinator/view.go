@@ -104,7 +104,9 @@ func (c *coordinator) readView(call *apiCall) (view protocol.View, content unsig
 	if offer := content.disclosure; offer != nil { // Its other fields change only with the run, or change no minimum.
 		view.Tag += fmt.Sprintf(".%d.%t", offer.ComputeMinimumUpdates(offer.RosterCount), offer.HasUnequalWeights)
 	}
-	view.Coordinators = c.listCoordinators()
+	if view.Coordinators = c.listCoordinators(); call.member != 0 && c.Node.MemberAddress != "" {
+		view.Coordinators = []string{c.Node.MemberAddress}
+	}
 	view.Tag += "." + digest.ComputeSHA256(fmt.Append(nil, slices.Sorted(slices.Values(view.Coordinators)))).String()[:8]
 	return view, content, err
 }

@@ -37,7 +37,7 @@ func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, option
 	for index, invitee := range invitees {
 		token := protocol.NewInvitationToken()
 		text, err := protocol.Invitation{
-			Coordinators: o.Cluster.ListCoordinators(), Authority: o.Credentials.AuthorityDigest, Token: token,
+			Coordinators: o.Cluster.ListMemberAddresses(), Authority: o.Credentials.AuthorityDigest, Token: token,
 			ClusterKey: o.Credentials.Keys.ClusterKey, KeyEpoch: o.Client.GetKeyChain().GetNewestEpoch().Number,
 		}.EncodeText()
 		if err != nil {

@@ -76,7 +76,11 @@ func listSubjects(cluster config.Cluster) (subjects []identity.Subject) {
 		subjects = append(subjects, identity.Subject{Name: string(role), Role: role})
 	}
 	for _, node := range ListNodes("", cluster) {
-		subjects = append(subjects, identity.Subject{Name: node.Name, Role: node.Role, Replica: node.Server.Replica, Hosts: node.Server.ListHosts()})
+		hosts := node.Server.ListHosts()
+		if node.Role == identity.RoleCoordinator && cluster.MemberAddress != "" {
+			hosts = append(hosts, config.Server{Address: cluster.MemberAddress}.ListHosts()...)
+		}
+		subjects = append(subjects, identity.Subject{Name: node.Name, Role: node.Role, Replica: node.Server.Replica, Hosts: hosts})
 	}
 	return subjects
 }

@@ -26,10 +26,12 @@ var dnsNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_-]*(\.[A-Za-z0-
 type Cluster struct {
 	FormatVersion int `toml:"format_version"`
 	// Authority is the digest of the authority's certificate. The input of `cluster init` and files up to 0.5.0 have none.
-	Authority       string   `toml:"authority,omitempty"`
-	CertificateDays int      `toml:"certificate_days"`
-	Coordinators    []Server `toml:"coordinator"`
-	Aggregators     []Server `toml:"aggregator,omitempty"`
+	Authority       string `toml:"authority,omitempty"`
+	CertificateDays int    `toml:"certificate_days"`
+	// MemberAddress, if set, is that of a TCP load balancer in front of all coordinators. Members then use no other.
+	MemberAddress string   `toml:"member_address,omitempty"`
+	Coordinators  []Server `toml:"coordinator"`
+	Aggregators   []Server `toml:"aggregator,omitempty"`
 }
 
 // Server is one node in a Cluster. Its fields other than Names, Replica and PreviousAddress mean the same as in Node.
@@ -78,6 +80,9 @@ func (c Cluster) ValidateFields() error {
 	if count := len(c.Coordinators); !slices.Contains([]int{1, 3, 5}, count) {
 		return fmt.Errorf("the cluster has %d coordinators, expected 3 or 5 (or 1, which tolerates no failure)", count)
 	}
+	if err := validateMemberAddress(c.MemberAddress); err != nil {
+		return err
+	}
 	addresses := map[string]bool{}
 	if err := validateServers("coordinator", c.Coordinators, addresses); err != nil {
 		return err
@@ -110,13 +115,21 @@ func (c Cluster) GetNode(server Server) Node {
 	}
 	return Node{
 		ID: server.ID, Address: server.Address, Listen: server.Listen, Join: server.Join, Proxy: server.Proxy, LinkMbit: server.LinkMbit,
-		DataDirectory: server.DataDirectory, RuntimeDirectory: server.RuntimeDirectory, Coordinators: coordinators,
+		DataDirectory: server.DataDirectory, RuntimeDirectory: server.RuntimeDirectory, Coordinators: coordinators, MemberAddress: c.MemberAddress,
 	}
 }
 
 // ListCoordinators returns the coordinators' addresses in the order of their ids.
 func (c Cluster) ListCoordinators() []string {
 	return c.GetNode(Server{}).ListCoordinators()
+}
+
+// ListMemberAddresses returns the addresses at which members reach the coordinators.
+func (c Cluster) ListMemberAddresses() []string {
+	if c.MemberAddress != "" {
+		return []string{c.MemberAddress}
+	}
+	return c.ListCoordinators()
 }
 
 // ListOperatorAddresses returns the addresses at which the operator may find a voter.
@@ -157,7 +170,7 @@ func (s Server) validateFields() error {
 	if s.ID == 0 {
 		return errors.New("id is missing or 0, expected a positive integer")
 	}
-	if err := validateAddress(s.Address); err != nil {
+	if err := validateAddress("address", s.Address); err != nil {
 		return err
 	}
 	if _, _, err := net.SplitHostPort(s.Listen); s.Listen != "" && err != nil {
@@ -177,10 +190,17 @@ func (s Server) validateFields() error {
 	return nil
 }
 
-func validateAddress(address string) error {
+func validateMemberAddress(address string) error {
+	if address == "" {
+		return nil
+	}
+	return validateAddress("member_address", address)
+}
+
+func validateAddress(key, address string) error {
 	host, portText, splitErr := net.SplitHostPort(address)
 	if port, err := strconv.ParseUint(portText, 10, 16); splitErr != nil || err != nil || port == 0 || !isHost(host) {
-		return fmt.Errorf("address is %q, expected the host:port at which others reach the node, such as node1.example.org:7400", address)
+		return fmt.Errorf("%s is %q, expected the host:port at which others reach the node, such as node1.example.org:7400", key, address)
 	}
 	return nil
 }

@@ -27,6 +27,8 @@ type Node struct {
 	// Address is the host:port at which others reach the node, and Listen the one that it binds.
 	Address string `toml:"address"`
 	Listen  string `toml:"listen,omitempty"`
+	// MemberAddress is that of Cluster.
+	MemberAddress string `toml:"member_address,omitempty"`
 	// Join marks a coordinator that enters an existing cluster instead of forming one.
 	Join          bool   `toml:"join,omitempty"`
 	DataDirectory string `toml:"data_directory,omitempty"`
@@ -84,11 +86,12 @@ func (n Node) validateFields() error {
 		return errors.New("table [coordinators] is empty")
 	}
 	for id, address := range n.Coordinators {
-		if err := validateAddress(address); err != nil {
+		if err := validateAddress("address", address); err != nil {
 			return fmt.Errorf("coordinator %d: %w", id, err)
 		}
 	}
-	return Server{ID: n.ID, Address: n.Address, Listen: n.Listen, Proxy: n.Proxy, LinkMbit: n.LinkMbit}.validateFields()
+	server := Server{ID: n.ID, Address: n.Address, Listen: n.Listen, Proxy: n.Proxy, LinkMbit: n.LinkMbit}
+	return cmp.Or(server.validateFields(), validateMemberAddress(n.MemberAddress))
 }
 
 func resolvePath(directory, path string) string {

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/tcp"
 )
@@ -49,7 +50,7 @@ func serveListener(ctx context.Context, socket net.Listener, descriptorLimit int
 	}
 	ctx = context.WithValue(ctx, listenerKey{}, listener)
 	supervised := &supervisor{lifetime: ctx, handler: handler, identifyPeer: credentials.IdentifyPeer, memberQueue: listener.memberQueue}
-	server := newServer(ctx, credentials.GetServerTLS(), credentials.PublishRevocations(supervised), logger)
+	server := newServer(ctx, credentials.GetServerTLS(), restrictAnonymousClients(credentials.PublishRevocations(supervised)), logger)
 	server.TLSConfig.GetConfigForClient = admitHandshake
 	server.ConnState = func(accepted net.Conn, state http.ConnState) {
 		secured := accepted.(*tls.Conn)
@@ -68,6 +69,21 @@ func serveListener(ctx context.Context, socket net.Listener, descriptorLimit int
 		return fmt.Errorf("serve on %s: %w", listener.Addr(), err)
 	}
 	return nil
+}
+
+// restrictAnonymousClients gives a client without a certificate, such as a load balancer, one health check per connection.
+func restrictAnonymousClients(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if identity.IsAnonymous(request.TLS) {
+			writer.Header().Set("Connection", "close")
+			route := protocol.Route(request.Method + " " + request.URL.Path)
+			if (route != protocol.RouteHealth && route != protocol.RouteReadiness) || request.ContentLength != 0 {
+				http.Error(writer, "this request needs a client certificate", http.StatusUnauthorized)
+				return
+			}
+		}
+		handler.ServeHTTP(writer, request)
+	})
 }
 
 func newServer(ctx context.Context, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) *http.Server {

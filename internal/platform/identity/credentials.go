@@ -97,10 +97,10 @@ func (c *Credentials) GetAuthorityCertificate() []byte {
 	return c.authority.Raw
 }
 
-// GetServerTLS returns a configuration that requires a client certificate. Handlers authorize with IdentifyPeer.
+// GetServerTLS returns a configuration that requests a client certificate. Handlers authorize with IdentifyPeer.
 func (c *Credentials) GetServerTLS() *tls.Config {
 	config := newTLSConfig()
-	config.ClientAuth = tls.RequireAnyClientCert
+	config.ClientAuth = tls.RequestClientCert
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.getCertificate(), nil }
 	return config
 }
@@ -135,9 +135,14 @@ func (c *Credentials) GetExpiry() time.Time {
 	return c.getCertificate().Leaf.NotAfter
 }
 
+// IsAnonymous reports whether a connection's client has presented no certificate.
+func IsAnonymous(state *tls.ConnectionState) bool {
+	return state == nil || len(state.PeerCertificates) == 0
+}
+
 // IdentifyPeer returns the role of a connection's client. It verifies each certificate's signature only once.
 func (c *Credentials) IdentifyPeer(state *tls.ConnectionState) Peer {
-	if state == nil || len(state.PeerCertificates) == 0 {
+	if IsAnonymous(state) {
 		return Peer{}
 	}
 	leaf := state.PeerCertificates[0]

@@ -96,10 +96,11 @@ func abortConnection(connection *tls.Conn) {
 // TrackConnection makes a later AddRevocations close connection if it revokes the peer. The handshake must be complete.
 // It reports whether the peer's certificate is already revoked or expired.
 func (l *RevocationList) TrackConnection(connection *tls.Conn) (isInvalid bool) {
-	pointer, certificate := weak.Make(connection), connection.ConnectionState().PeerCertificates[0]
-	if getRole(certificate) == RoleNone {
+	state := connection.ConnectionState()
+	if IsAnonymous(&state) || getRole(state.PeerCertificates[0]) == RoleNone {
 		return false
 	}
+	pointer, certificate := weak.Make(connection), state.PeerCertificates[0]
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.peerCertificates == nil {

@@ -1,0 +1,126 @@
+package operator_test
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/member"
+	"sparsemerge/internal/operator/localcluster"
+	"sparsemerge/internal/operator/localcluster/clustertest"
+)
+
+func (c *consortium) newAnonymousClient() *http.Client {
+	config := c.cluster.Operator.Credentials.GetClientTLS()
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return new(tls.Certificate), nil }
+	return client.NewHTTPClient(config, client.TransportOptions{})
+}
+
+// startBalancedConsortium sets member_address to a DNS name that no node has as its own, and returns the address to listen on.
+func startBalancedConsortium(t *testing.T) (c *consortium, memberAddress, listenAddress string) {
+	cluster := clustertest.CreateCluster(t, 3, 0)
+	c = &consortium{shell: shell{t: t, directory: filepath.Dir(cluster.Directory)}, cluster: cluster}
+	listenAddress = c.reserveAddress()
+	_, port, err := net.SplitHostPort(listenAddress)
+	require.NoError(t, err)
+	memberAddress = net.JoinHostPort("localhost", port)
+	content, err := os.ReadFile(c.getPath("cluster", "cluster.toml"))
+	require.NoError(t, err)
+	c.writeFile("cluster/cluster.toml", fmt.Sprintf("member_address = %q\n%s", memberAddress, content))
+	c.runCommand("cluster", "renew")
+	require.NoError(t, cluster.ReloadDefinition())
+	clustertest.StartNodes(t, cluster)
+	return c, memberAddress, listenAddress
+}
+
+// startHAProxy runs the configuration in deploy/, with this cluster's addresses.
+func (c *consortium) startHAProxy(listenAddress string) {
+	binary, err := exec.LookPath("haproxy")
+	clustertest.SkipIfUnavailable(c.t, "haproxy", err)
+	content, err := os.ReadFile("../../deploy/haproxy.cfg")
+	require.NoError(c.t, err)
+	replacements := []string{":443", listenAddress, "ca-file authority.pem", "ca-file " + c.getPath("cluster", "monitor", "authority.pem")}
+	for index, node := range c.cluster.Coordinators {
+		replacements = append(replacements, fmt.Sprintf("c%d.consortium.example:7400", index+1), node.Address)
+	}
+	c.writeFile("haproxy.cfg", "global\n    maxconn 100\n    nbthread 1\n"+strings.NewReplacer(replacements...).Replace(string(content)))
+	process := &localcluster.Process{Name: "haproxy", Binary: binary, Arguments: []string{"-db", "-f", c.getPath("haproxy.cfg")}, LogPath: c.getPath("haproxy.log")}
+	require.NoError(c.t, process.StartProcess())
+	c.t.Cleanup(process.KillProcess)
+}
+
+func TestMembersTrainThroughOneAddressWhileCoordinatorsFail(t *testing.T) {
+	t.Parallel()
+	c, memberAddress, listenAddress := startBalancedConsortium(t)
+	c.startHAProxy(listenAddress)
+	c.waitUntil(func(collector *assert.CollectT) {
+		status, _ := fetchURL(collector, c.newAnonymousClient(), "https://"+memberAddress+"/readyz")
+		require.Equal(collector, http.StatusOK, status)
+	})
+	firms := c.inviteFirms(3)
+	c.writeAdapter("initial")
+	c.createRun("initial")
+	c.trainRound(firms...)
+
+	leader := c.findLeader()
+	leader.KillProcess()
+	c.trainRound(firms...)
+	require.NoError(t, leader.StartProcess())
+	c.runCommand("cluster", "wait")
+
+	leader = c.findLeader()
+	require.NoError(t, leader.SendSignal(syscall.SIGSTOP))
+	c.trainRound(firms...)
+	require.NoError(t, leader.SendSignal(syscall.SIGCONT))
+	for _, joined := range firms {
+		config, err := member.LoadConfig(joined.directory)
+		require.NoError(t, err)
+		require.Equal(t, []string{memberAddress}, config.Coordinators)
+	}
+}
+
+func TestCoordinatorWithoutAQuorumFailsItsHealthCheckAndClosesMembersConnections(t *testing.T) {
+	t.Parallel()
+	c, _, listenAddress := startBalancedConsortium(t)
+	c.startHAProxy(listenAddress)
+	enrolled := c.inviteFirm("first")
+	c.cluster.Coordinators[1].KillProcess()
+	c.cluster.Coordinators[2].KillProcess()
+	url := "https://" + c.cluster.Coordinators[0].Address
+	c.waitUntil(func(collector *assert.CollectT) {
+		status, _ := fetchURL(collector, c.newAnonymousClient(), url+"/readyz")
+		require.Equal(collector, http.StatusServiceUnavailable, status)
+	})
+	response, err := c.newMemberClient(enrolled).Get(url + "/v1/view")
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+	require.True(t, response.Close)
+}
+
+func TestClientWithoutACertificateGetsOnlyHealthChecks(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 1)
+	for _, node := range []*localcluster.Node{c.cluster.Coordinators[0], c.cluster.Aggregators[0]} {
+		for path, expected := range map[string]int{
+			"/healthz": http.StatusOK, "/readyz": http.StatusOK, "/metrics": http.StatusUnauthorized,
+			"/v1/view": http.StatusUnauthorized, "/v1/operator/backup": http.StatusUnauthorized, "/healthz/../metrics": http.StatusUnauthorized,
+		} {
+			c.waitUntil(func(collector *assert.CollectT) { // Readiness needs a recent answer from a majority.
+				status, _ := fetchURL(collector, c.newAnonymousClient(), "https://"+node.Address+path)
+				require.Equal(collector, expected, status, "%s of %s", path, node.Name)
+			})
+		}
+	}
+}
