@@ -22,7 +22,7 @@ export SPARSEMERGE_TEST_BINARY := $(CURDIR)/$(TEST_BINARY)
 # Without cached bytecode, every Python process of the demo and the tests compiles PyTorch again.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: build build-faults $(TEST_BINARY) setup demo test test-go test-race test-python test-lowest lint lint-go lint-python format clean
+.PHONY: build build-faults $(TEST_BINARY) setup demo test test-go test-race test-python test-lowest soak lint lint-go lint-python format clean
 
 build:
 	go build -o $(BINARY) ./cmd/sparsemerge
@@ -65,6 +65,11 @@ test-lowest: setup
 	$(VENV)/bin/uv pip install --quiet --python bin/lowest cryptography pytest pytest-xdist python-docx
 	bin/lowest/bin/pytest --numprocesses=$(TEST_PARALLELISM) \
 		$(addprefix --ignore=python/tests/test_,installation.py simulation.py sweep.py status_page.py)
+
+# 20,000 rounds with agents, faults and shifts. The report's `usage` has the memory, disk and round times of each tenth.
+soak: $(TEST_BINARY)
+	$(TEST_BINARY) bench --rounds 20000 --members 9 --agents 3 --parameters 10000 --compression 20 --training-seconds 0.01 \
+		--deadline-seconds 5 --aggregators 1 --shift-rounds 100 --faults --healthy-rounds 8000 --work-directory /dev/shm --json
 
 lint: lint-go lint-python
 

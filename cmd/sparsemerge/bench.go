@@ -67,6 +67,7 @@ names them as unavailable.`,
 		"percent of the members that train until the round's target time; the others upload after a quarter to all of --training-seconds (0 with --faults)")
 	flags.IntVar(&options.DelayingCount, "delaying", 0, "members that claim to need the whole deadline, and leave their turns unused")
 	flags.IntVar(&options.CohortCount, "cohort", 0, "members that are offline in 6 of every 20 rounds, and return together")
+	flags.IntVar(&options.ShiftRoundCount, "shift-rounds", 0, "make each third of the members absent in turn, for this many rounds")
 	flags.IntVar(&options.OldClientCount, "old-clients", 0, "members that follow the protocol of 0.5.0, without previews, stores or standby (default 2 from 100 members on)")
 	flags.IntVar(&options.AgentCount, "agents", 0, "members that are real agent processes, whose residuals are checked (default 2 with --faults)")
 	flags.BoolVar(&condition.HasFaults, "faults", false, "inject faults into the local cluster and the agents, one at a time")
@@ -74,6 +75,7 @@ names them as unavailable.`,
 		"inject only these `faults`, such as slow_link/leader,overload, each once, at peak traffic and after healthy rounds; implies --faults, without agents or --probe")
 	flags.BoolVar(&options.ProbeReplicas, "probe", false, "also read from every replica 20 times a second, to find stale answers; --faults implies it")
 	flags.IntVar(&condition.FaultCount, "fault-count", 0, "with --faults, continue beyond --rounds until this many faults are healed")
+	flags.Uint32Var(&options.HealthyRoundCount, "healthy-rounds", 0, "with --faults, the rounds without a fault after each pass over all faults")
 	flags.DurationVar(&condition.Duration, "duration", 0, "continue beyond --rounds for at least this long")
 	flags.StringVar(&options.ClusterDirectory, clusterFlag, "", "`directory` of a running cluster that has no other run or members")
 	flags.IntVar(&options.GeneratorCount, "generators", 1, "with --cluster, the number of machines that run this same command, each for an equal share of --members")
@@ -91,7 +93,7 @@ names them as unavailable.`,
 	for _, name := range []string{"faults", "fault-kinds", "coordinators", "aggregators", "stores", "server-cores", "server-mbit", "region-round-trip", "member-round-trip", "member-loss", "mtu"} {
 		command.MarkFlagsMutuallyExclusive(clusterFlag, name)
 	}
-	for _, name := range []string{"duration", "agents", "hostile", "delaying", "cohort"} {
+	for _, name := range []string{"duration", "agents", "hostile", "delaying", "cohort", "shift-rounds"} {
 		command.MarkFlagsMutuallyExclusive("generators", name)
 	}
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/procfs"
 
 	"sparsemerge/internal/operator/provision"
 	"sparsemerge/internal/testbed/loadgen"
@@ -52,6 +53,10 @@ type Usage struct {
 	Version       uint32 `json:"version"`
 	ResidentBytes int64  `json:"rss_bytes"`
 	DiskBytes     int64  `json:"disk_bytes,omitempty"`
+	// AgentResidentBytes and AgentDiskBytes are the same for the agents, and RoundSeconds describes the interval's rounds.
+	AgentResidentBytes int64                `json:"agent_rss_bytes,omitempty"`
+	AgentDiskBytes     int64                `json:"agent_disk_bytes,omitempty"`
+	RoundSeconds       loadgen.Distribution `json:"round_seconds"`
 }
 
 type processMetrics struct {
@@ -129,6 +134,13 @@ func (s *sampler) takeSample(ctx context.Context) {
 			usage.DiskBytes = max(usage.DiskBytes, measureDirectory(node.DataDirectory))
 		}
 	}
+	for index, agent := range s.session.agents {
+		if process, err := procfs.NewProc(agent.GetPID()); err == nil {
+			stat, _ := process.Stat() // An agent that has just been killed counts as 0.
+			usage.AgentResidentBytes = max(usage.AgentResidentBytes, int64(stat.ResidentMemory()))
+		}
+		usage.AgentDiskBytes = max(usage.AgentDiskBytes, measureDirectory(s.session.Trainers[index].Directory))
+	}
 	s.samples = append(s.samples, usage)
 }
 
@@ -188,11 +200,17 @@ func (s *sampler) buildReport(ctx context.Context, workload loadgen.Report) Reso
 		report.CPUSecondsPerMergedUpdate += server.CPUSeconds / float64(max(1, workload.GetMergedCount()))
 		report.PeakResidentBytes = max(report.PeakResidentBytes, server.PeakResidentBytes)
 	}
+	var firstVersion uint32
 	for interval := range slices.Chunk(s.samples, (len(s.samples)+intervalCount-1)/intervalCount) {
 		var largest Usage
 		for _, sample := range interval {
-			largest = Usage{sample.Version, max(largest.ResidentBytes, sample.ResidentBytes), max(largest.DiskBytes, sample.DiskBytes)}
+			largest = Usage{
+				Version: sample.Version, ResidentBytes: max(largest.ResidentBytes, sample.ResidentBytes), DiskBytes: max(largest.DiskBytes, sample.DiskBytes),
+				AgentResidentBytes: max(largest.AgentResidentBytes, sample.AgentResidentBytes), AgentDiskBytes: max(largest.AgentDiskBytes, sample.AgentDiskBytes),
+			}
 		}
+		rounds := slices.DeleteFunc(s.session.Workload.ListRounds(firstVersion), func(round loadgen.Round) bool { return round.Version > largest.Version })
+		largest.RoundSeconds, firstVersion = loadgen.SummarizeRounds(rounds).Distribution, largest.Version+1
 		report.Usage = append(report.Usage, largest)
 	}
 	return report

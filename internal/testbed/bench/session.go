@@ -43,6 +43,8 @@ type Options struct {
 	Injector FaultInjector
 	// FaultNames, if any, select the faults and their order. Each then follows healthy rounds, and starts at peak traffic.
 	FaultNames []string
+	// HealthyRoundCount rounds without a fault follow each pass over the faults, so that no restart hides a leak.
+	HealthyRoundCount uint32
 }
 
 // Session is a cluster with an enrolled workload whose run has been created.

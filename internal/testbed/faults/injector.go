@@ -60,6 +60,7 @@ func (i *Injector) AttachTrainers(trainers []*loadgen.Trainer) (err error) {
 		i.Testbed.Agents[index].Trainer = trainer
 	}
 	i.Schedule = NewSchedule(i.Testbed, i.workload, i.options.Seed)
+	i.healthyRoundCount = i.options.HealthyRoundCount
 	if i.isSelected = len(i.options.FaultNames) > 0; i.isSelected {
 		i.faults, err = selectFaults(i.faults, i.options.FaultNames)
 		i.report.FaultsUnavailable = ""

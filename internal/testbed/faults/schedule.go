@@ -41,6 +41,8 @@ type Schedule struct {
 	faults                 []fault
 	// isSelected means that the user has chosen the faults and their order, to measure their effect.
 	isSelected bool
+	// healthyRoundCount is bench.Options.HealthyRoundCount.
+	healthyRoundCount uint32
 
 	mutex  sync.Mutex
 	report bench.FaultReport
@@ -93,6 +95,7 @@ func (s *Schedule) RunSchedule(ctx context.Context) error {
 				return nil
 			}
 		}
+		s.load.WaitForVersion(ctx, s.load.GetProgress().Version+s.healthyRoundCount)
 	}
 }
 

@@ -109,7 +109,7 @@ func (w *Workload) reviewStatus(ctx context.Context) {
 	}
 	w.recorder.recordStatus(status)
 	for _, entry := range status.Members {
-		if !entry.WeightLimited {
+		if !entry.WeightLimited || w.config.ShiftRoundCount > 0 { // A run with shifts must need no operator.
 			continue
 		}
 		err := w.operator.Client.ChangeMember(ctx, protocol.MemberChange{Name: entry.Name, Action: protocol.ActionReinstate})

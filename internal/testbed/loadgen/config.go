@@ -44,7 +44,9 @@ type Config struct {
 	// OldClientCount members, those with the fastest links, use only the coordinators, upload uninvited and follow exact deltas.
 	OldClientCount int
 	// CohortCount members have periodic outages, from which they return together.
-	CohortCount     int
+	CohortCount int
+	// ShiftRoundCount, if positive, makes each third of the members and agents absent in turn, for that many rounds.
+	ShiftRoundCount int
 	DeadlineSeconds float64
 	// Compression is how many times smaller than float32 an update is.
 	Compression float64
@@ -77,14 +79,15 @@ func (c Config) ValidateFields() error {
 		{"delaying member count", c.DelayingCount, 0, spareCount - c.AgentCount - c.HostileCount},
 		{"cohort member count", c.CohortCount, 0, spareCount - c.AgentCount - c.HostileCount - c.DelayingCount},
 		{"old client count", c.OldClientCount, 0, c.getHonestCount() / 2},
+		{"shift round count", c.ShiftRoundCount, 0, protocol.MaximumRoundCount},
 		{"scheduled percent", c.ScheduledPercent, 0, 100},
 	} {
 		if check.value < check.minimum || check.value > check.maximum {
 			return fmt.Errorf("%s is %d, expected %d to %d", check.name, check.value, check.minimum, check.maximum)
 		}
 	}
-	if c.isLockstep() && c.DelayingCount+c.CohortCount > 0 {
-		return errors.New("delaying and cohort members run on their own, so they need training or step seconds above 0")
+	if c.isLockstep() && c.DelayingCount+c.CohortCount+c.ShiftRoundCount > 0 {
+		return errors.New("delaying members, cohorts and shifts run on their own, so they need training or step seconds above 0")
 	}
 	if !(c.StepSeconds >= 0 && c.StepSeconds <= c.DeadlineSeconds) {
 		return fmt.Errorf("step seconds is %g, expected 0 to the deadline of %g", c.StepSeconds, c.DeadlineSeconds)

@@ -47,6 +47,9 @@ func (w *Workload) runIndependentMembers(ctx context.Context, isDone func() bool
 	}
 	return runWithBackground(ctx, func(ctx context.Context) error {
 		defer w.recorder.recordEnd()
+		for _, trainer := range w.trainers {
+			defer trainer.isAbsent.Store(false) // The final checks need a task of every agent.
+		}
 		for !isDone() {
 			version := w.checkedVersion.Load() + 1
 			if _, err := w.waitForView(ctx, w.operator.Client, func(view client.View) bool { return view.Version >= version }); err != nil {
@@ -59,6 +62,7 @@ func (w *Workload) runIndependentMembers(ctx context.Context, isDone func() bool
 			if err := w.checkVersionsThrough(ctx, version, true); err != nil {
 				return err
 			}
+			w.rotateShifts(version)
 		}
 		return nil
 	}, background)

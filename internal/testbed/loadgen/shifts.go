@@ -5,10 +5,34 @@ import (
 	"fmt"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/wait"
 )
 
-// HasShifts reports whether SetAbsentMembers has an effect: in lockstep, every member takes part in every round.
-func (w *Workload) HasShifts() bool { return !w.config.isLockstep() }
+const shiftCount = 3
+
+// HasShifts reports whether a fault may call SetAbsentMembers: in lockstep, every member takes part in every round.
+func (w *Workload) HasShifts() bool { return !w.config.isLockstep() && w.config.ShiftRoundCount == 0 }
+
+// rotateShifts applies Config.ShiftRoundCount once version is the newest.
+func (w *Workload) rotateShifts(version uint32) {
+	if length := w.config.ShiftRoundCount; length > 0 && int(version)%length == 0 {
+		isAbsent := func(index int) bool { return index%shiftCount == int(version)/length%shiftCount }
+		w.SetAbsentMembers(isAbsent)
+		for index, trainer := range w.trainers {
+			trainer.isAbsent.Store(isAbsent(index))
+		}
+	}
+}
+
+// waitForShift announces the trainer's absence, and returns when that has ended. The agent withdraws at an unknown later time.
+func (t *Trainer) waitForShift(ctx context.Context) error {
+	t.workload.Checker.RecordAbsence(t.member)
+	err := t.client.AnnounceAbsence(ctx)
+	for err == nil && t.isAbsent.Load() && wait.SleepForDuration(ctx, trainerRetryInterval) {
+		t.workload.Checker.RecordAbsence(t.member)
+	}
+	return err
+}
 
 // SetAbsentMembers makes the simulated members for whose index isAbsent holds announce their absence and stop downloading.
 // The others catch up and return.

@@ -33,13 +33,15 @@ const (
 // empty, it compares the agent's residual with its own ledger of the deltas it submitted and the updates in the
 // cluster's manifests. Crash, Pause and ExpectStateLoss must not be called concurrently.
 type Trainer struct {
-	workload  *Workload
-	member    uint32
-	directory string
+	workload *Workload
+	member   uint32
+	// Directory is the agent's.
+	Directory string
 	client    *agent.TrainerClient
 	// Stop ends the trainer and waits for it.
 	Stop       func()
 	pauseMutex sync.Mutex
+	isAbsent   atomic.Bool
 
 	savedMutex sync.Mutex
 	// savedUpdates are in checked versions, and not yet in the ledger.
@@ -68,7 +70,7 @@ type agentUpdate struct {
 // StartTrainer starts the trainer of the agent in directory. Call it after CreateRun and before the first round.
 func (w *Workload) StartTrainer(directory string, member uint32) *Trainer {
 	t := &Trainer{
-		workload: w, member: member, directory: directory, client: agent.NewTrainerClient(directory),
+		workload: w, member: member, Directory: directory, client: agent.NewTrainerClient(directory),
 		ledger: history.NewLedger(w.config.ParameterCount), task: agent.Task{Sequence: 1}, lossRounds: map[uint32]bool{},
 	}
 	t.client.TakesPreviews = true
@@ -115,6 +117,9 @@ func (t *Trainer) GetCheckedRound() uint32 { return t.checkedRound.Load() }
 
 // runTask returns the id of the task that it completed.
 func (t *Trainer) runTask(ctx context.Context, previousID string) (string, error) {
+	if t.isAbsent.Load() {
+		return previousID, t.waitForShift(ctx)
+	}
 	task, err := t.client.GetTask(ctx, previousID)
 	switch {
 	case err != nil:
@@ -166,7 +171,7 @@ func (t *Trainer) generateDelta(task *agent.Task) (delta []float32, levels []byt
 // checkTask checks the agent's version and residual. After an error it has changed nothing.
 func (t *Trainer) checkTask(ctx context.Context, task *agent.Task) error {
 	w := t.workload
-	state, err := agent.ReadLedger(t.directory)
+	state, err := agent.ReadLedger(t.Directory)
 	if err != nil {
 		return err
 	}
