@@ -164,6 +164,9 @@ func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 	})
 	if absentCount := len(record.absentMembers); absentCount > 0 {
 		quorumCount = ((descriptor.RosterCount-absentCount)*c.config.QuorumPercent + 99) / 100
+		if savedCount == 0 && descriptor.RosterCount-absentCount < descriptor.MinimumUpdates { // The next shift needs a new roster.
+			quorumCount = 0
+		}
 	}
 	isCutShort := savedCount < quorumCount && (c.stoppedRound == 0 || round < c.stoppedRound)
 	if longest := record.closedBefore.Sub(previous.openAfter); isCutShort && longest < deadline-clockTolerance {
