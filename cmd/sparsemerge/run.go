@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"slices"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
@@ -105,8 +106,12 @@ func newRunContinueCommand() *cobra.Command {
 	version := command.Flags().Uint32("version", 0, "start from this version, if it is still retained")
 	last := command.Flags().Bool("last", false, "start from the last version, even if the members have not accepted it")
 	command.MarkFlagsMutuallyExclusive("version", "last")
+	objective := command.Flags().String("objective", "", "kinds of records to train on, such as chat or text+chat; the members' policies must allow it")
 	overrideSettings := addSettingsFlags(command)
 	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
+		if *objective != "" && !slices.Contains(protocol.BuiltInObjectives, *objective) {
+			return fmt.Errorf("--objective is %q, expected one of %q", *objective, protocol.BuiltInObjectives)
+		}
 		previous, err := cluster.FindRun(ctx, *selector)
 		if err != nil {
 			return err
@@ -122,7 +127,7 @@ func newRunContinueCommand() *cobra.Command {
 		if created != nil && settings == created.Settings && cmp.Or(*name, previous.Name) == created.Name {
 			return printCreatedRun(ctx, command, cluster, created.ID, " in the previous attempt of this command,")
 		}
-		start := operator.StartChoice{IsLast: *last}
+		start := operator.StartChoice{IsLast: *last, Objective: *objective}
 		if command.Flags().Changed("version") {
 			start.Version = version
 		}

@@ -105,6 +105,8 @@ func (o *Operator) WaitForLastResult(ctx context.Context) {
 type StartChoice struct {
 	Version *uint32
 	IsLast  bool
+	// Objective replaces that of the previous run unless it is empty.
+	Objective string
 }
 
 // ContinueRun finishes previous unless it has ended, and starts a run whose version 0 is exactly the returned source.Version.
@@ -123,7 +125,7 @@ func (o *Operator) ContinueRun(ctx context.Context, previous protocol.RunID, sta
 		return id, source, err
 	}
 	if source, err = o.selectSource(ctx, previous, start); err == nil {
-		id, err = o.createRunFromVersion(ctx, previous, source.Version, name, settings)
+		id, err = o.createRunFromVersion(ctx, previous, source.Version, name, start.Objective, settings)
 	}
 	if err != nil {
 		// Without --run, a repetition would stop the new run if that was created.
@@ -175,12 +177,15 @@ func (o *Operator) selectSource(ctx context.Context, previous protocol.RunID, st
 	return source, err
 }
 
-func (o *Operator) createRunFromVersion(ctx context.Context, previous protocol.RunID, version uint32, name string, settings protocol.RunSettings) (protocol.RunID, error) {
+func (o *Operator) createRunFromVersion(ctx context.Context, previous protocol.RunID, version uint32, name, objective string, settings protocol.RunSettings) (protocol.RunID, error) {
 	source, err := o.openRun(ctx, previous)
 	if err != nil {
 		return protocol.RunID{}, err
 	}
 	initial, err := source.downloadVersion(ctx, version)
+	if err == nil && objective != "" {
+		err = initial.Specification.SetObjective(objective)
+	}
 	if err != nil {
 		return protocol.RunID{}, err
 	}

@@ -9,6 +9,9 @@ import (
 // DefaultObjective is what trainers train in a run that declares none.
 const DefaultObjective = "text"
 
+// BuiltInObjectives are those that sparsemerge-train trains. "+" joins several kinds of records.
+var BuiltInObjectives = []string{"text", "completion", "chat", "text+completion", "text+chat", "completion+chat", "text+completion+chat"}
+
 // Subject is what a run's specification makes a member train.
 type Subject struct {
 	BaseModel string `json:"base_model" toml:"base_model"`
@@ -29,4 +32,23 @@ func ParseSubject(encodedSpecification []byte) (Subject, error) {
 		return fmt.Sprint(fields[key])
 	}
 	return Subject{BaseModel: getText("adapter_config", "base_model_name_or_path"), Objective: cmp.Or(getText("trainer", "objective"), DefaultObjective)}, nil
+}
+
+// SetObjective replaces the objective among the trainer settings, and keeps the others.
+func (s *Specification) SetObjective(objective string) (err error) {
+	fields := map[string]any{"format_version": 2} // the first version of sparsemerge.json that has an objective
+	var stored map[string]json.RawMessage
+	if len(s.Trainer) > 0 {
+		if err := json.Unmarshal(s.Trainer, &stored); err != nil {
+			return fmt.Errorf("decode the trainer settings: %w", err)
+		}
+	}
+	for key, value := range stored {
+		if key != "format_version" || string(value) != "1" {
+			fields[key] = value
+		}
+	}
+	fields["objective"] = objective
+	s.Trainer, err = json.Marshal(fields)
+	return err
 }
