@@ -71,7 +71,7 @@ def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "t
     Args:
         trainer: A Trainer whose model is a PEFT model with the run's base model and adapter layout.
         member_directory: The directory that `sparsemerge member join` created.
-        objective: The name of what the Trainer trains. It must be the one that the run declares.
+        objective: The name of what the Trainer trains. The run must declare it.
     """
     keep_quantized_layers_differentiable(trainer.model)
     # Outside Trainer.train, an evaluation would permanently round the model and the adapter to 16 bits.
@@ -94,13 +94,13 @@ def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "t
         if trainer.args.bf16 or trainer.args.fp16:
             dtype = torch.bfloat16 if trainer.args.bf16 else torch.float16
             check_precision(trainer.model, settings.probe_tokens, dtype)
-        rounds = member.iterate_rounds(trainer.model, tokenizer, evaluate, objective=objective)
+        rounds = member.iterate_rounds(trainer.model, tokenizer, evaluate, objective=objective, rewinds_data=True)
         callback = _RoundCallback(trainer, _iterate_learning_rates(rounds, record, member.directory))
         if callback.learning_rate is None:
             return
         trainer.add_callback(callback)
         cleanup.callback(trainer.remove_callback, callback)
-        check_batch = functools.partial(check_labels, trainer.model, settings.objective)
+        check_batch = functools.partial(check_labels, trainer.model, settings.objective and objective)
         get_loader = trainer.get_train_dataloader
         trainer.get_train_dataloader = lambda: RepeatingLoader(get_loader(), record, check_batch)
         cleanup.callback(setattr, trainer, "get_train_dataloader", get_loader)

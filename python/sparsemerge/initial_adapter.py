@@ -36,10 +36,10 @@ def save_initial_adapter(
         output_directory: A new or empty directory.
         sequence_length: Tokens per sequence in `sparsemerge-train`.
         batch_size: Sequences per step in `sparsemerge-train`.
-        objective: What every member trains: "text", "completion", "chat", or the name of an objective of your own.
+        objective: What every member trains: "text", "completion", "chat", several as in "text+chat", or your own name.
         calibrate: Whether to add a coordinate map, calibrated on public text. The model's weights are not changed.
         public_text: Replaces the text that the base model writes for the calibration. Members receive its statistics.
-        rehearse: Whether members preserve the answers of a model with a chat template in a "text" or "completion" run.
+        rehearse: Whether members preserve the answers of a chat model, in a run with "text" or "completion".
         answer_divergence: How far those answers may move from the base model's, in nats per token.
     """
     check_output_directory(Path(output_directory))

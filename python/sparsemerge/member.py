@@ -130,23 +130,25 @@ class Member:
         privacy: "PrivateTraining | None" = None,
         run: Run | None = None,
         monitor: ContractMonitor | None = None,
+        rewinds_data: bool = False,
     ) -> Iterator[Round]:
         """Yields each round with its start point in `model`, and submits the change when the loop body ends.
 
         Between the steps of a pipelined round, the weights move to each new version and keep their change so far.
-        A round on standby leaves its change to the next submission. A body that raises or breaks submits nothing,
-        also not that change. When the run finishes, `model` holds `result_version`. If that is None, it holds the
-        best version so far or, if the loop evaluates nothing, the unverified last one.
+        A body that raises or breaks submits nothing. When the run finishes, `model` holds `result_version`. If that
+        is None, it holds the best version so far or, if the loop evaluates nothing, the unverified last one.
 
         Args:
             model: A PEFT model with the run's base model and adapter layout.
             tokenizer: If given, it is compared with the run's.
             evaluate: Returns the loss of `model` on held-out data. It is called once without the adapter, and then
                 with as many versions as fit in 2% of the time. The operator receives these numbers.
-            objective: The name of what the loop trains. It must be the one that the run declares.
+            objective: The name of what the loop trains. The run must declare it.
             privacy: Takes every step, with differential privacy. The operator then receives no held-out losses.
             run: The run for which `model` was prepared, from get_run. A replacement raises RunReplacedError.
             monitor: Detects withdrawn contracts. Only the main process needs it.
+            rewinds_data: Whether a restarted loop repeats its data since the last round with a `sequence`. Rounds that
+                need no update then leave their change to the next submission, which saves the agent's disk writes.
         """
         self._model_changes.close()
         if privacy:
@@ -179,7 +181,7 @@ class Member:
             self._model_changes.enter_context(master_weights.cast_on_access())
             self._model_changes.enter_context(use_attention(model))
             self._model_changes.enter_context(select_attention_kernel(model, probe_tokens))
-            self._model_changes.enter_context(watch_labels(model, settings.objective))
+            self._model_changes.enter_context(watch_labels(model, settings.objective and objective))
             if privacy:
                 check_private_tensors(layout)
                 hook = privacy.start_run(self._agent, self.directory, run, settings.sequence_length)
@@ -188,7 +190,9 @@ class Member:
             evaluator = VersionEvaluator(
                 self._agent, task, model, public_tokens, evaluate, rehearsal.measure_damage, is_private=bool(privacy)
             )
-            rounds = RoundLoop(self._agent, task, model, layout, probe_tokens, evaluator, rehearsal, privacy)
+            rounds = RoundLoop(
+                self._agent, task, model, layout, probe_tokens, evaluator, rehearsal, privacy, rewinds_data
+            )
             rounds.coordinate_map = self.coordinate_map
             self.losses, self.result_version = evaluator.losses, None
             yield from self._iterate_until_result(rounds, layout, last_if_undecided=not evaluator.has_sample)

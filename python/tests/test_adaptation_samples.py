@@ -1,5 +1,7 @@
 """The passages and models that a member evaluates, without a cluster."""
 
+import itertools
+import json
 import random
 import shutil
 from unittest import mock
@@ -15,7 +17,10 @@ from sparsemerge.documents.corpus import Corpus
 from sparsemerge.privacy.budget import Budget
 from sparsemerge.privacy.ledger import store_own_budget
 from sparsemerge.training import contract_adaptation, contract_training
+from sparsemerge.training.examples import IGNORED_LABEL, ExampleEncoder
 from sparsemerge.training.language_model import ModelOptions
+from sparsemerge.training.passage_order import iterate_passage_keys
+from sparsemerge.training.private_corpus_training import PrivateCorpusTraining
 from sparsemerge.training.settings import TrainerSettings
 
 
@@ -85,7 +90,6 @@ def test_trainer_selects_private_held_out_passages(
             load_trainer=mock.Mock(return_value=(None, None)),
             ExampleEncoder=mock.DEFAULT,
             PositionCheckpoint=mock.DEFAULT,
-            _count_evaluation_tokens=lambda _: 10_000,
             sample_examples=sample_examples,
         ),
         pytest.raises(InterruptedError),
@@ -107,6 +111,22 @@ def test_private_member_evaluates_no_passage_of_a_distinct_near_duplicate(corpus
     evaluated_keys = set(corpus.list_passages(True, is_private=True))
     assert evaluated_keys and not evaluated_keys & trained_keys
     assert {key for keys in corpus.list_held_out_units("text", -1, is_private=True) for key in keys} == evaluated_keys
+
+
+def test_mixed_objective_draws_each_record_once_per_pass_and_evaluates_both_kinds(corpus, base_directory, tmp_path):
+    conversations = (
+        [{"role": role, "content": f"{role} {index}"} for role in ("user", "assistant")] for index in range(99)
+    )
+    (tmp_path / "data" / "chats.jsonl").write_text("\n".join(json.dumps({"messages": item}) for item in conversations))
+    corpus.scan_files(tmp_path / "data")
+    text_keys, chat_keys = corpus.list_passages(False, "text"), corpus.list_passages(False, "chat")
+    keys = iterate_passage_keys(corpus, "text+chat", tmp_path / "position")
+    assert chat_keys and sorted(itertools.islice(keys, len(text_keys + chat_keys))) == sorted(text_keys + chat_keys)
+    encoder = ExampleEncoder(AutoTokenizer.from_pretrained(base_directory), 64)
+    examples = contract_training.sample_held_out_examples(corpus, encoder, "text+chat", 4096, False)
+    assert {example.labels[1] == IGNORED_LABEL for example in examples} == {False, True}
+    with pytest.raises(sparsemerge.SparsemergeError, match="privacy needs one kind of records"):
+        PrivateCorpusTraining(mock.Mock(), encoder, corpus, "text+chat", 1, 8, True)
 
 
 def test_base_loss_does_not_depend_on_the_adapter_initialization(corpus):

@@ -50,10 +50,10 @@ def get_output_factor(model):
     return next(parameter for name, parameter in model.named_parameters() if "lora_B" in name)
 
 
-def iterate_steps(member, model):
+def iterate_steps(member, model, **options):
     """Adds STEP_CHANGE to one tensor in each step, and yields the round and that tensor before the step."""
     parameter = get_output_factor(model)
-    for current_round in member.iterate_rounds(model, evaluate=lambda: compute_loss(model)):
+    for current_round in member.iterate_rounds(model, evaluate=lambda: compute_loss(model), **options):
         for _ in current_round.iterate_steps():
             yield current_round, parameter
             parameter.data += STEP_CHANGE
@@ -171,7 +171,7 @@ def test_next_delta_includes_a_standby_round_unless_that_was_discarded(
     model = create_model(base_directory)
     directory = start_run(consortium, model, base_directory, rounds=3, deadline_seconds=10, **SETTINGS)
     with sparsemerge.Member(directory) as member:
-        for current_round, parameter in iterate_steps(member, model):
+        for current_round, parameter in iterate_steps(member, model, rewinds_data=True):
             step_counts[current_round] += 1
             if len(step_counts) == 2 and step_counts[current_round] == 1:
                 parameter.data -= 1
@@ -179,6 +179,22 @@ def test_next_delta_includes_a_standby_round_unless_that_was_discarded(
     _, standby_count, next_count, *_ = step_counts.values()
     assert deltas[1][0] == next_count + (0 if is_discarded else standby_count)
     assert (deltas[1][1].min() < -0.9) != is_discarded
+
+
+def test_leaving_a_plain_loop_after_a_standby_round_keeps_its_change(consortium, base_directory, deltas, monkeypatch):
+    def get_standby_task(client, previous, *modes):
+        task = get_task(client, previous, *modes)
+        return task and dataclasses.replace(task, standby=True)
+
+    get_task, model = AgentClient.get_task, create_model(base_directory)
+    monkeypatch.setattr(AgentClient, "get_task", get_standby_task)
+    with sparsemerge.Member(start_run(consortium, model, base_directory, rounds=3, **SETTINGS)) as member:
+        for index, current_round in enumerate(member.iterate_rounds(model)):
+            if index:
+                break
+            get_output_factor(model).data -= 1
+            next(current_round.iterate_steps())
+    assert [delta.min() < -0.5 for _, delta in deltas] == [True]
 
 
 def test_training_continues_during_the_check_of_the_contracts_and_a_change_withholds_the_delta(

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import copy
+import dataclasses
 import itertools
 import json
 import random
@@ -18,6 +19,7 @@ import sparsemerge
 from sparsemerge.documents.sample_contracts import generate_contracts
 from sparsemerge.simulation.member_batching import BatchedTrainer
 from sparsemerge.training import conversations
+from sparsemerge.training.fingerprints import check_tokenizer
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.rehearsal import DAMAGE_LIMIT, Rehearsal
 from sparsemerge.training.settings import TrainerSettings
@@ -132,6 +134,18 @@ def test_adapter_without_conversations_keeps_format_version_2(instruct_directory
     save_adapter(create_model(instruct_directory), instruct_directory, tmp_path, **options)
     fields = json.loads((tmp_path / "sparsemerge.json").read_text())
     assert fields["format_version"] == 2 and not fields.keys() & {"conversations", "answer_divergence"}
+
+
+def test_run_that_continues_with_chat_ignores_the_conversations_and_checks_the_template(instruct_directory, tmp_path):
+    model, tokenizer = create_model(instruct_directory), AutoTokenizer.from_pretrained(instruct_directory)
+    settings = save_adapter(model, instruct_directory, tmp_path, objective="text+chat")
+    assert Rehearsal(model, AdapterLayout(model), settings).has_conversations
+    settings = dataclasses.replace(save_adapter(model, instruct_directory, tmp_path / "text"), objective="chat")
+    assert not Rehearsal(model, AdapterLayout(model), settings).has_conversations
+    check_tokenizer(tokenizer, settings, "base")
+    tokenizer.chat_template += " "
+    with pytest.raises(sparsemerge.SparsemergeError, match="chat template"):
+        check_tokenizer(tokenizer, settings, "base")
 
 
 def test_model_that_does_not_end_its_answers_gets_no_conversations(base_directory, tmp_path, caplog):

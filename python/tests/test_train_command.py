@@ -147,15 +147,39 @@ def test_follow_joins_later_runs_and_keeps_every_result(
     assert [path for path in (member_directory / "adapter").iterdir() if b"local-copy" in path.read_bytes()] == []
 
 
-def test_two_processes_train_chat_records_on_a_4_bit_base_as_one_member(consortium, base_directory, tmp_path):
-    (tmp_path / "data").mkdir()
-    with (tmp_path / "data" / "chats.jsonl").open("w") as file:
+def write_conversations(directory):
+    directory.mkdir(exist_ok=True)
+    with (directory / "chats.jsonl").open("w") as file:
         for contract in generate_contracts(200):
             messages = [
                 {"role": "user", "content": contract.text[:90]},
                 {"role": "assistant", "content": contract.text[90:]},
             ]
             print(json.dumps({"messages": messages}), file=file)
+
+
+def test_run_continues_with_documents_and_conversations(consortium, adapter_directory, contracts_directory, tmp_path):
+    write_conversations(shutil.copytree(contracts_directory, tmp_path / "data"))
+    consortium.enroll_member("firm")
+    consortium.append_policy("firm", "[policy]", 'objectives = ["text", "chat", "text+chat"]')
+    consortium.create_run(adapter_directory, rounds=1)
+    trainer = consortium.start_trainer("firm", tmp_path / "data", "--follow")
+
+    def wait_for_runs(count):
+        wait_until(lambda: trainer.poll() is not None or consortium.read_log("firm").count("the next run") == count)
+        assert trainer.poll() is None
+
+    wait_for_runs(1)
+    consortium.run_command("run", "continue", "--objective=text+chat")
+    wait_for_runs(2)
+    # Only the first run left the conversations out.
+    assert re.findall(r"objective is (\S+), so these records are not used", consortium.read_log("firm")) == ["'text'"]
+    for directory in (tmp_path / "firm" / "adapter", consortium.export_adapter()):
+        assert json.loads((directory / "sparsemerge.json").read_text())["objective"] == "text+chat"
+
+
+def test_two_processes_train_chat_records_on_a_4_bit_base_as_one_member(consortium, base_directory, tmp_path):
+    write_conversations(tmp_path / "data")
     tokenizer = AutoTokenizer.from_pretrained(base_directory)
     sparsemerge.save_initial_adapter(
         create_model(base_directory), tokenizer, tmp_path / "initial", sequence_length=64, objective="chat"

@@ -13,11 +13,18 @@ from sparsemerge.training.adapter_creation import check_output_directory
 from sparsemerge.training.language_model import ModelOptions, load_trainer
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import create_lora_config
-from sparsemerge.training.settings import BUILT_IN_OBJECTIVES, TrainerSettings
+from sparsemerge.training.settings import RECORD_KINDS, TrainerSettings, list_record_kinds
 
 logger = logging.getLogger(__name__)
 
 DOCUMENT_LIMIT = 256
+
+
+def parse_objective(text: str) -> str:
+    """Returns the objective with its kinds of records in a fixed order, because a member's policy compares its name."""
+    if unknown := set(kinds := list_record_kinds(text)) - set(RECORD_KINDS):
+        raise argparse.ArgumentTypeError(f"{unknown.pop()!r} is not one of {', '.join(RECORD_KINDS)}")
+    return "+".join(sorted(kinds, key=RECORD_KINDS.index))
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -29,7 +36,10 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("--base-model", required=True, help="Hugging Face model name or directory")
     parser.add_argument("--revision", help="branch, tag or commit of the model; members load the same commit (main)")
     parser.add_argument(
-        "--objective", choices=BUILT_IN_OBJECTIVES, default="text", help="kind of records that members train on (text)"
+        "--objective",
+        type=parse_objective,
+        default="text",
+        help=f"kind of records that members train on: {', '.join(RECORD_KINDS)}, or several as in text+chat (text)",
     )
     parser.add_argument("--output", type=Path, required=True, help="new directory")
     for flag, default, description in (

@@ -40,6 +40,7 @@ from sparsemerge.training.examples import ExampleEncoder
 from sparsemerge.training.language_model import ModelOptions
 from sparsemerge.training.run_record import RunRecord
 from sparsemerge.training.saved_adapter import load_saved_trainer, read_plain_values
+from sparsemerge.training.settings import list_record_kinds
 
 logger = logging.getLogger("sparsemerge.commands.evaluate")
 
@@ -100,7 +101,8 @@ class AdapterEvaluator:
         task_examples = [example for scorer in self._tasks.scorers for example in scorer.list_training_examples()]
         objective, self._examples = settings.objective or "text", task_examples
         if corpus is not None:
-            keys = corpus.list_all_passages(objective, token_count)
+            kinds = list_record_kinds(objective)
+            keys = sorted(key for kind in kinds for key in corpus.list_all_passages(kind, token_count))
             encoder = ExampleEncoder(tokenizer, settings.sequence_length)
             self._examples = sample_examples(corpus, encoder, keys, token_count)
         if not self._examples:

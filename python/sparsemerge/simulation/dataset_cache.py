@@ -25,7 +25,7 @@ def load_cached_dataset(options: SimulationOptions, tokenizer: PreTrainedTokeniz
     parameters = options.sequence_length, options.evaluation_tokens, has_labels, options.contract_limit
     if not options.cache_directory:
         return load_dataset(options.data, tokenizer, *parameters)
-    digest = hashlib.sha256(json.dumps([compute_tokenizer_digest(tokenizer, None), parameters]).encode())
+    digest = hashlib.sha256(json.dumps([compute_tokenizer_digest(tokenizer, False), parameters]).encode())
     for data_path in list_roots(options.data):
         with data_path.open("rb") as file:
             digest.update(json.dumps([data_path.name, hashlib.file_digest(file, "sha256").hexdigest()]).encode())

@@ -27,7 +27,7 @@ from sparsemerge.training.models import (
 from sparsemerge.training.predictions import accepts_text
 from sparsemerge.training.probes import select_probe_tokens
 from sparsemerge.training.revisions import check_checkpoint, find_commit
-from sparsemerge.training.settings import TrainerSettings
+from sparsemerge.training.settings import TrainerSettings, list_record_kinds
 from sparsemerge.training.validation import check_initialization
 
 logger = logging.getLogger(__name__)
@@ -46,9 +46,9 @@ def create_settings(model: PeftModel, tokenizer: PreTrainedTokenizerBase, choice
         raise SparsemergeError(f"batch_size is {choices.batch_size}, expected at least 1")
     if not 0 < choices.answer_divergence < math.inf:
         raise SparsemergeError(f"answer_divergence is {choices.answer_divergence}, expected a positive number")
-    if choices.objective == "chat" and not tokenizer.chat_template:
+    if (has_chat := "chat" in list_record_kinds(choices.objective)) and not tokenizer.chat_template:
         raise SparsemergeError(
-            f"objective is 'chat', but the tokenizer {tokenizer.name_or_path!r} has no chat template; "
+            f"objective is {choices.objective!r}, but the tokenizer {tokenizer.name_or_path!r} has no chat template; "
             "choose an instruction-tuned base model, or the objective 'completion'"
         )
     if names := list_unloadable_layers(model):
@@ -60,7 +60,7 @@ def create_settings(model: PeftModel, tokenizer: PreTrainedTokenizerBase, choice
     check_initialization(model.active_peft_config.to_dict())
     return dataclasses.replace(
         choices,
-        tokenizer_digest=compute_tokenizer_digest(tokenizer, choices.objective),
+        tokenizer_digest=compute_tokenizer_digest(tokenizer, has_chat),
         base_model_samples=samples,
         base_model_config=select_output_settings(model),
         probe_tokens=create_probe_tokens(model, tokenizer, choices.sequence_length),
@@ -72,10 +72,14 @@ def add_conversations(
 ) -> TrainerSettings:
     """Adds the conversations that members rehearse, unless the run's objective is meant to change the answers."""
     is_chat_model = model.active_peft_config.task_type == "CAUSAL_LM" and getattr(tokenizer, "chat_template", None)
-    if not is_chat_model or settings.objective not in ("text", "completion"):
+    if not is_chat_model or not settings.preserves_answers:
         return settings
     keep_quantized_layers_differentiable(model)
-    return dataclasses.replace(settings, conversations=generate_conversations(model, tokenizer))
+    if not (conversations := generate_conversations(model, tokenizer)):
+        return settings
+    # A later run can continue with the objective "chat".
+    digest = compute_tokenizer_digest(tokenizer, covers_template=True)
+    return dataclasses.replace(settings, conversations=conversations, tokenizer_digest=digest)
 
 
 def create_probe_tokens(

@@ -26,6 +26,7 @@ from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.rehearsal import DAMAGE_LIMIT, Rehearsal
 from sparsemerge.training.run_record import RunRecord
 from sparsemerge.training.saved_adapter import load_saved_trainer, read_coordinate_map, read_plain_values
+from sparsemerge.training.settings import list_record_kinds
 
 logger = logging.getLogger(__name__)
 
@@ -141,7 +142,10 @@ def split_held_out_contracts(
     corpus: Corpus, objective: str, is_private: bool
 ) -> tuple[list[list[int]], list[list[int]]]:
     """Returns the passage keys of each validation contract and of each test contract. No passage is in both."""
-    contracts = corpus.list_held_out_units(objective, HELD_OUT_PASSAGE_LIMIT, is_private)
+    kinds = list_record_kinds(objective)
+    contracts = [
+        unit for kind in kinds for unit in corpus.list_held_out_units(kind, HELD_OUT_PASSAGE_LIMIT, is_private)
+    ]
     test_keys = set(itertools.chain(*contracts[1::2])).difference(*contracts[::2])
     test = [remaining for keys in contracts[1::2] if (remaining := [key for key in keys if key in test_keys])]
     if not test:

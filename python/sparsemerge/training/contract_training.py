@@ -21,19 +21,23 @@ from sparsemerge.member import Member
 from sparsemerge.privacy.requirement import is_privacy_required
 from sparsemerge.training import coordinate_map
 from sparsemerge.training.examples import Example, ExampleEncoder
-from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions, load_trainer
-from sparsemerge.training.passage_order import PositionCheckpoint, estimate_passage_count, iterate_passage_keys
+from sparsemerge.training.language_model import ModelOptions, load_trainer
+from sparsemerge.training.passage_order import (
+    PositionCheckpoint,
+    estimate_passage_count,
+    iterate_passage_keys,
+    list_passages,
+)
 from sparsemerge.training.processes import count_processes, get_rank, run_on_main
 from sparsemerge.training.result_directory import STAGING_NAME, install_adapter
 from sparsemerge.training.run_record import RunRecord
-from sparsemerge.training.settings import BUILT_IN_OBJECTIVES, TrainerSettings
+from sparsemerge.training.settings import RECORD_KINDS, TrainerSettings, list_record_kinds
 from sparsemerge.training.shared_agent import ContractMonitor
 
 logger = logging.getLogger(__name__)
 
+# A slow machine evaluates fewer versions, not fewer tokens, because its vote counts as much as any other.
 EVALUATION_TOKEN_COUNT = 4096
-# Limits one evaluation on a CPU to about a second.
-EVALUATION_OPERATIONS_PER_THREAD = 2e11
 # A member may train on a small sample of the contracts that it declared, but not on a negligible one.
 MAXIMUM_DECLARED_RATIO = 50
 # Curves have a point for every round below this one, and at most half as many for all later rounds together.
@@ -70,7 +74,7 @@ def train_on_corpus(
     run_on_main(functools.partial(checkpoint.restore_position, member.get_status()))
     examples = iterate_training_examples(corpus, encoder, objective, position_path.name)
     is_private = bool(epsilon is not None or run.privacy or member.get_status()["privacy"])  # Also in an earlier run.
-    held_out = sample_held_out_examples(corpus, encoder, objective, _count_evaluation_tokens(trainer), is_private)
+    held_out = sample_held_out_examples(corpus, encoder, objective, EVALUATION_TOKEN_COUNT, is_private)
     if not held_out:
         logger.warning("there are too few contracts to hold any out, so this member does not evaluate versions")
 
@@ -91,7 +95,14 @@ def train_on_corpus(
     evaluate = compute_held_out_loss if held_out else None
     with contextlib.closing(_Curves(member, run.run_id)) as curves:
         rounds = member.iterate_rounds(
-            trainer.model, tokenizer, evaluate, objective=objective, privacy=privacy, run=run, monitor=monitor
+            trainer.model,
+            tokenizer,
+            evaluate,
+            objective=objective,
+            privacy=privacy,
+            run=run,
+            monitor=monitor,
+            rewinds_data=True,
         )
         for round_index, current_round in enumerate(rounds):
             if not round_index:
@@ -135,7 +146,7 @@ def sample_held_out_examples(
     corpus: Corpus, encoder: ExampleEncoder, objective: str, token_count: int, is_private: bool
 ) -> list[Example]:
     """Returns the same examples after a restart, so that the losses of all versions are comparable."""
-    keys = corpus.list_passages(True, objective, limit=token_count, is_private=is_private)
+    keys = list_passages(corpus, True, objective, limit=token_count, is_private=is_private)
     return sample_examples(corpus, encoder, keys, token_count)
 
 
@@ -151,18 +162,11 @@ def sample_examples(corpus: Corpus, encoder: ExampleEncoder, keys: list[int], to
     return examples
 
 
-def _count_evaluation_tokens(trainer: LanguageModelTrainer) -> int:
-    if trainer.device.type != "cpu":
-        return EVALUATION_TOKEN_COUNT
-    operation_count = EVALUATION_OPERATIONS_PER_THREAD * torch.get_num_threads() * count_processes()
-    return min(EVALUATION_TOKEN_COUNT, int(operation_count / (2 * trainer.model.num_parameters())))
-
-
 def _check_corpus(corpus: Corpus, objective: str, declared_count: int) -> None:
-    if objective not in BUILT_IN_OBJECTIVES:
+    if not set(kinds := list_record_kinds(objective)) <= set(RECORD_KINDS):
         raise SparsemergeError(f"the run's objective {objective!r} needs a trainer that uses the Python API")
-    unused = {name: count for name in BUILT_IN_OBJECTIVES if (count := corpus.count_contracts(name))}
-    if not (contract_count := unused.pop(objective, 0)):
+    unused = {name: count for name in RECORD_KINDS if (count := corpus.count_contracts(name))}
+    if not (contract_count := sum(unused.pop(kind, 0) for kind in kinds)):
         raise SparsemergeError(f"the run's objective is {objective!r}, but --data has no such records; it has {unused}")
     if unused:
         logger.warning("the run's objective is %r, so these records are not used: %s", objective, unused)

@@ -89,17 +89,18 @@ def check_base_config(model: PeftModel, expected_settings: dict[str, Any]) -> No
             )
 
 
-def compute_tokenizer_digest(tokenizer: PreTrainedTokenizerBase, objective: str | None) -> str:
-    """Returns a SHA-256 of the vocabulary, the encoding of PROBE_TEXT and, for that objective, the chat template."""
+def compute_tokenizer_digest(tokenizer: PreTrainedTokenizerBase, covers_template: bool) -> str:
+    """Returns a SHA-256 of the vocabulary, the encoding of PROBE_TEXT and optionally the chat template."""
     content = [sorted(tokenizer.get_vocab().items()), tokenizer(PROBE_TEXT)["input_ids"]]
-    if objective == "chat":
+    if covers_template:
         content.append(tokenizer.chat_template)
     return hashlib.sha256(json.dumps(content).encode()).hexdigest()
 
 
 def check_tokenizer(tokenizer: PreTrainedTokenizerBase, settings: TrainerSettings, expected_name: str) -> None:
     """Raises SparsemergeError unless the tokenizer has the run's digest."""
-    if settings.tokenizer_digest not in (None, compute_tokenizer_digest(tokenizer, settings.objective)):
+    digests = (compute_tokenizer_digest(tokenizer, item) for item in (False, True))  # The objective can have changed.
+    if settings.tokenizer_digest and settings.tokenizer_digest not in digests:
         raise SparsemergeError(
             f"the tokenizer {tokenizer.name_or_path!r} differs from the run's in its vocabulary, normalization or chat "
             f"template. Use the tokenizer of {expected_name!r}, without added tokens"

@@ -1,6 +1,7 @@
 """Draws a corpus's passages without replacement, across restarts, runs and the processes of torchrun."""
 
 import contextlib
+import itertools
 import json
 import random
 import struct
@@ -11,6 +12,7 @@ from typing import Any
 import filelock
 
 from sparsemerge.documents.corpus import Corpus
+from sparsemerge.training.settings import list_record_kinds
 
 FORMAT_VERSION = 1
 # The format version, and the key that was drawn last.
@@ -19,6 +21,12 @@ LOCK_POLL_SECONDS = 0.0005
 KEY_BITS = 63
 # This many keys give the number of passages within about 3%.
 SAMPLE_SIZE = 1000
+
+
+def list_passages(corpus: Corpus, is_held_out: bool, objective: str, limit: int, **options: Any) -> list[int]:
+    """Is Corpus.list_passages over all kinds of records in `objective`. Keys are hashes, so the kinds interleave."""
+    lists = (corpus.list_passages(is_held_out, kind, limit=limit, **options) for kind in list_record_kinds(objective))
+    return sorted(itertools.chain(*lists))[:limit]
 
 
 def iterate_passage_keys(corpus: Corpus, objective: str, position_path: Path) -> Iterator[int]:
@@ -32,7 +40,7 @@ def iterate_passage_keys(corpus: Corpus, objective: str, position_path: Path) ->
         with lock.acquire(poll_interval=LOCK_POLL_SECONDS), position_path.open("r+b") as file:
             version, key = POSITION.unpack(file.read(POSITION.size).ljust(POSITION.size))
             key = key if version == FORMAT_VERSION else random.SystemRandom().getrandbits(KEY_BITS)
-            (key,) = corpus.list_passages(False, objective, key, 1) or corpus.list_passages(False, objective, limit=1)
+            (key,) = list_passages(corpus, False, objective, 1, after=key) or list_passages(corpus, False, objective, 1)
             file.seek(0)
             file.write(POSITION.pack(FORMAT_VERSION, key))
         yield key
@@ -40,7 +48,7 @@ def iterate_passage_keys(corpus: Corpus, objective: str, position_path: Path) ->
 
 def estimate_passage_count(corpus: Corpus, objective: str) -> float:
     """Returns the number of training passages, at least 1. A large one follows from the density of the first keys."""
-    keys = corpus.list_passages(False, objective, limit=SAMPLE_SIZE)
+    keys = list_passages(corpus, False, objective, SAMPLE_SIZE)
     return max(1, len(keys)) if len(keys) < SAMPLE_SIZE else SAMPLE_SIZE * 2**KEY_BITS / keys[-1]
 
 

@@ -10,12 +10,14 @@ import torch
 from sparsemerge.agent.client import Task
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.documents.corpus_scan import PASSAGE_LENGTH
+from sparsemerge.errors import SparsemergeError
 from sparsemerge.privacy.mechanism import GaussianMechanism
 from sparsemerge.privacy.steps import choose_batches
 from sparsemerge.training.examples import ExampleEncoder, Record, read_public_text
 from sparsemerge.training.language_model import LanguageModelTrainer
 from sparsemerge.training.private_training import PrivateTraining
 from sparsemerge.training.processes import count_processes
+from sparsemerge.training.settings import list_record_kinds
 
 # The rest of the time is for the noise, the step-size control and batches above the expected size.
 GRADIENT_TIME_FRACTION = 0.75
@@ -26,6 +28,10 @@ class _PrivacyUnits(Sequence[list[int]]):
     """The passage keys of each privacy unit, which are read from the corpus when the unit is sampled."""
 
     def __init__(self, corpus: Corpus, objective: str, are_distinct: bool) -> None:
+        if len(list_record_kinds(objective)) > 1:  # One contract could be a unit of each kind.
+            raise SparsemergeError(
+                f"differential privacy needs one kind of records, but the objective is {objective!r}"
+            )
         self._corpus = corpus
         self._objective = objective
         self._group_keys = corpus.list_privacy_units(objective, are_distinct)

@@ -41,7 +41,7 @@ class Rehearsal:
     def __init__(self, model: PeftModel, layout: AdapterLayout, settings: TrainerSettings) -> None:
         self._model = model
         self._layout = layout
-        self._conversations = settings.conversations
+        self._conversations = settings.conversations if settings.preserves_answers else []
         self._divergence_limit = settings.answer_divergence
         self._base_predictions: dict[int, tuple[torch.Tensor, torch.Tensor]] = {}
 

@@ -91,13 +91,15 @@ class RoundLoop:
         probe_tokens: list[list[int]],
         evaluator: VersionEvaluator,
         rehearsal: Rehearsal,
-        privacy: "PrivateTraining | None" = None,
+        privacy: "PrivateTraining | None",
+        rewinds_data: bool,
     ) -> None:
         self._agent = agent
         self._model = model
         self._layout = layout
         self._rehearsal = rehearsal
         self._privacy = privacy
+        self._rewinds_data = rewinds_data
         # It receives the preconditioner, whose arrival changes the path in the tasks.
         self.coordinate_map: CoordinateMap | None = None
         self._map_path = task.coordinate_map_path
@@ -257,7 +259,7 @@ class RoundLoop:
         return self.task.overlap_seconds > 0 and not self._privacy  # A private round is planned from its task.
 
     def _is_deferred(self) -> bool:
-        return self.task.standby and self._is_pipelined()
+        return self.task.standby and self._rewinds_data and self._is_pipelined()  # A stop drops a deferred change.
 
     def _finish_round(self, current_round: Round) -> None:
         step_count, is_pipelined = current_round.step_count, self._is_pipelined()

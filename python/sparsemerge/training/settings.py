@@ -9,7 +9,13 @@ from sparsemerge.errors import SparsemergeError
 
 # Version 1 has only the first four fields, and version 2 lacks the last two.
 FORMAT_VERSION = 3
-BUILT_IN_OBJECTIVES = ("text", "completion", "chat")
+# A built-in objective is one of these, or several that are joined by "+".
+RECORD_KINDS = ("text", "completion", "chat")
+
+
+def list_record_kinds(objective: str | None) -> list[str]:
+    """Returns the distinct parts of an objective such as "text+chat". A run that declares none trains on text."""
+    return list(dict.fromkeys((objective or "text").split("+")))
 
 
 class Conversation(TypedDict):
@@ -32,6 +38,11 @@ class TrainerSettings:
     probe_tokens: list[list[int]] = dataclasses.field(default_factory=list)
     conversations: list[Conversation] = dataclasses.field(default_factory=list)
     answer_divergence: float = 0.05
+
+    @property
+    def preserves_answers(self) -> bool:
+        """Whether members rehearse the conversations. Any other objective is meant to change the answers."""
+        return not {"text", "completion"}.isdisjoint(list_record_kinds(self.objective))
 
     @classmethod
     def from_specification(cls, specification: dict[str, Any]) -> "TrainerSettings":

@@ -19,7 +19,7 @@ from sparsemerge.training.examples import IGNORED_LABEL
 from sparsemerge.training.fingerprints import check_base_config, check_base_model, check_tokenizer
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.quantization_check import check_quantization
-from sparsemerge.training.settings import BUILT_IN_OBJECTIVES, TrainerSettings
+from sparsemerge.training.settings import RECORD_KINDS, TrainerSettings, list_record_kinds
 
 # These values of init_lora_weights subtract the initial adapter from the base weights.
 BASE_REWRITING_INITIALIZATIONS = ("pissa", "olora", "corda", "astra", "loftq", "lora_ga")
@@ -41,7 +41,7 @@ def check_model(
 ) -> AdapterLayout:
     """Returns the model's layout, or raises SparsemergeError with the first difference from the run."""
     settings, expected_config = TrainerSettings.from_specification(specification), specification["adapter_config"]
-    if settings.objective not in (None, objective):
+    if settings.objective and not set(list_record_kinds(objective)) <= set(list_record_kinds(settings.objective)):
         raise SparsemergeError(
             f"the run's objective is {settings.objective!r}, but this trainer's is {objective!r}; "
             f"train what the operator declared, and pass objective={settings.objective!r}"
@@ -170,7 +170,7 @@ def watch_labels(model: PeftModel, objective: str | None) -> RemovableHandle:
 
 def check_labels(model: PeftModel, objective: str | None, batch: Mapping[str, torch.Tensor]) -> None:
     """Refuses a causal model's batch whose labels contradict a built-in `objective`."""
-    if model.active_peft_config.task_type != "CAUSAL_LM" or objective not in BUILT_IN_OBJECTIVES:
+    if model.active_peft_config.task_type != "CAUSAL_LM" or objective not in RECORD_KINDS:
         return
     tokens, labels = batch.get("input_ids"), batch.get("labels")
     if tokens is None or labels is None or tokens.shape != labels.shape:
@@ -185,7 +185,7 @@ def check_labels(model: PeftModel, objective: str | None, batch: Mapping[str, to
         problem = f"include the prompts; set the labels outside the responses to {IGNORED_LABEL}"
     else:
         return
-    raise SparsemergeError(f"the run's objective is {objective!r}, but this trainer's labels {problem}")
+    raise SparsemergeError(f"the objective is {objective!r}, but this trainer's labels {problem}")
 
 
 def check_private_tensors(layout: AdapterLayout) -> None:
