@@ -42,14 +42,14 @@ func (w *Worker) MeasureUpdates(ctx context.Context, request MeasureRequest) (sc
 	}
 	visitSlices := func(payloads []placement.Payload, visit func(index int, update *codec.Update) error) error {
 		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(windowLength / 4)
-		for index, payload := range payloads {
+		group.SetLimit(windowSize / readSize / 2)
+		for _, read := range planReads(partitioning, request.Sample.Partitions, payloads) {
 			group.Go(func() error {
-				update, err := w.ReadSlice(ctx, partitioning, request.Sample.Partitions, request.Directory, payload)
-				if err != nil {
-					return err
+				updates, err := w.ReadSlices(ctx, partitioning, request.Sample.Partitions, request.Directory, read.payloads)
+				for position := 0; err == nil && position < len(updates); position++ {
+					err = visit(read.indices[position], updates[position])
 				}
-				return visit(index, update)
+				return err
 			})
 		}
 		return group.Wait()

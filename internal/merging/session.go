@@ -20,9 +20,9 @@ import (
 	"sparsemerge/internal/platform/wait"
 )
 
-// A session reads at most windowSize bytes and windowLength updates ahead of its sums. That fills a link of 1 Gbit/s across
-// regions, and its queue stays below the delay after which a second store is asked.
-const windowSize, windowLength = 16 << 20, 64
+// A session reads at most windowSize bytes ahead of its sums. That fills a link of 1 Gbit/s across regions, and its queue
+// stays below the delay after which a second store is asked.
+const windowSize = 8 * readSize
 
 // ServeSession serves shard.RouteMerge and pauses its frames while hasLease is false. The caller admits only coordinators.
 func (w *Worker) ServeSession(writer http.ResponseWriter, request *http.Request, hasLease func() bool) {
@@ -44,7 +44,7 @@ func (w *Worker) ServeSession(writer http.ResponseWriter, request *http.Request,
 		}
 		return controller.Flush()
 	}
-	if err := w.RunSession(request.Context(), w.ReadSlice, request.Body, func() { _ = controller.SetReadDeadline(time.Now()) }, send); err != nil {
+	if err := w.RunSession(request.Context(), w.ReadSlices, request.Body, func() { _ = controller.SetReadDeadline(time.Now()) }, send); err != nil {
 		_ = send(shard.Frame{Partition: shard.FrameFailure, Content: []byte(err.Error())}) // Otherwise the leader sees the response end.
 	}
 }
@@ -78,10 +78,10 @@ type session struct {
 	mergedCount atomic.Int64
 }
 
-// slice is an update that occupies weight bytes of the window.
-type slice struct {
-	update *codec.Update
-	weight int64
+// arrival is the result of one read, which occupies weight bytes of the window.
+type arrival struct {
+	updates []*codec.Update
+	weight  int64
 }
 
 func (s *session) sendProgress(ctx context.Context) error {
@@ -104,13 +104,13 @@ func (s *session) computeSums(parent context.Context, interruptInput func()) err
 	if err != nil {
 		return err
 	}
-	sums, window, arrivals := newAccumulator(partitioning, assignment.Partitions), semaphore.NewWeighted(windowSize), make(chan slice, windowLength)
+	sums, window, arrivals := newAccumulator(partitioning, assignment.Partitions), semaphore.NewWeighted(windowSize), make(chan arrival, windowSize/tableSize)
 	group.Go(func() error {
 		for first := range arrivals {
-			updates, weight := []*codec.Update{first.update}, first.weight
+			updates, weight := first.updates, first.weight
 			for len(arrivals) > 0 {
 				next := <-arrivals
-				updates, weight = append(updates, next.update), weight+next.weight
+				updates, weight = append(updates, next.updates...), weight+next.weight
 			}
 			if err := sums.addUpdates(updates); err != nil {
 				return err
@@ -124,20 +124,22 @@ func (s *session) computeSums(parent context.Context, interruptInput func()) err
 		var reads sync.WaitGroup
 		defer func() { go func() { reads.Wait(); close(arrivals) }() }()
 		defer stopInterruption() // An interruption after the end of the request would close a reusable connection.
-		return s.readBatches(func(directory placement.Directory, payload placement.Payload) error {
-			weight := min(max(int64(payload.Size)*int64(len(assignment.Partitions))/int64(partitioning.GetPartitionCount()), windowSize/windowLength), windowSize/4)
-			if err := window.Acquire(ctx, weight); err != nil {
-				return err
-			}
-			reads.Add(1)
-			group.Go(func() error {
-				defer reads.Done()
-				update, err := s.read(ctx, partitioning, assignment.Partitions, directory, payload)
-				if err == nil {
-					arrivals <- slice{update, weight} // The window bounds its length.
+		return s.readBatches(func(directory placement.Directory, payloads []placement.Payload) error {
+			for _, read := range planReads(partitioning, assignment.Partitions, payloads) {
+				weight := int64(min(read.size, windowSize/4))
+				if err := window.Acquire(ctx, weight); err != nil {
+					return err
 				}
-				return err
-			})
+				reads.Add(1)
+				group.Go(func() error {
+					defer reads.Done()
+					updates, err := s.read(ctx, partitioning, assignment.Partitions, directory, read.payloads)
+					if err == nil {
+						arrivals <- arrival{updates, weight} // The window bounds its length.
+					}
+					return err
+				})
+			}
 			return nil
 		})
 	})
@@ -147,8 +149,8 @@ func (s *session) computeSums(parent context.Context, interruptInput func()) err
 	return sums.encodeSums(s.send)
 }
 
-// readBatches passes each payload of the request to visit.
-func (s *session) readBatches(visit func(placement.Directory, placement.Payload) error) error {
+// readBatches passes the payloads of each batch of the request to visit.
+func (s *session) readBatches(visit func(placement.Directory, []placement.Payload) error) error {
 	var directory placement.Directory
 	for updateCount := 0; ; {
 		var batch shard.Batch
@@ -163,10 +165,8 @@ func (s *session) readBatches(visit func(placement.Directory, placement.Payload)
 		if updateCount += len(batch.Payloads); updateCount > codec.MaximumUpdateCount {
 			return fmt.Errorf("%d updates exceed the limit of %d in one merge", updateCount, codec.MaximumUpdateCount)
 		}
-		for _, payload := range batch.Payloads {
-			if err := visit(directory, payload); err != nil {
-				return err
-			}
+		if err := visit(directory, batch.Payloads); err != nil {
+			return err
 		}
 	}
 }

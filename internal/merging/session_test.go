@@ -35,13 +35,13 @@ func TestSessionRefusesInvalidRequests(t *testing.T) {
 }
 
 func TestSessionBoundsItsReadsByBytesAndEndsWithItsContext(t *testing.T) {
-	for size, expectedCount := range map[int]int{1000: windowLength, windowSize / 8: 8} {
+	for size, expectedCount := range map[int]int{1000: windowSize / (tableSize + 1000), windowSize/8 - tableSize: 8} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			input, inputWriter := io.Pipe()
-			go fmt.Fprint(inputWriter, testAssignment, strings.Repeat(fmt.Sprintf(`{"payloads":[{"size":%d}]}`, size), 100))
+			go fmt.Fprint(inputWriter, testAssignment, strings.Repeat(fmt.Sprintf(`{"payloads":[{"size":%d}]}`, size), 300))
 			var readCount atomic.Int64
-			read := func(ctx context.Context, _ *codec.Partitioning, _ []int, _ placement.Directory, _ placement.Payload) (*codec.Update, error) {
+			read := func(ctx context.Context, _ *codec.Partitioning, _ []int, _ placement.Directory, _ []placement.Payload) ([]*codec.Update, error) {
 				readCount.Add(1)
 				<-ctx.Done()
 				return nil, ctx.Err()

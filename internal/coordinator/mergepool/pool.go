@@ -152,13 +152,19 @@ func (p *Pool) prepareMerge(ctx context.Context, job Job) error {
 	return nil
 }
 
-// readVerifiedUpdate is a merging.ReadFunc.
-func (p *Pool) readVerifiedUpdate(ctx context.Context, partitioning *codec.Partitioning, _ []int, _ placement.Directory, payload placement.Payload) (*codec.Update, error) {
-	content, err := p.config.ReadPayload(ctx, payload.Digest)
-	if err != nil {
-		return nil, err
+// readVerifiedUpdates is a merging.ReadFunc.
+func (p *Pool) readVerifiedUpdates(ctx context.Context, partitioning *codec.Partitioning, _ []int, _ placement.Directory, payloads []placement.Payload) ([]*codec.Update, error) {
+	updates := make([]*codec.Update, len(payloads))
+	for index, payload := range payloads {
+		content, err := p.config.ReadPayload(ctx, payload.Digest)
+		if err == nil {
+			updates[index], err = codec.ParseUpdate(partitioning, content)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	return codec.ParseUpdate(partitioning, content)
+	return updates, nil
 }
 
 func (p *Pool) excludeAggregator(address, reason string) {

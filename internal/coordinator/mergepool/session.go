@@ -55,9 +55,9 @@ func (s *session) runSession(ctx context.Context) error {
 	go func() { _ = inputWriter.CloseWithError(s.writeRequest(ctx, inputWriter)) }()
 	config := s.merge.pool.config
 	if s.address == localAddress {
-		read := config.Worker.ReadSlice
+		read := config.Worker.ReadSlices
 		if s.isFinal {
-			read = s.merge.pool.readVerifiedUpdate
+			read = s.merge.pool.readVerifiedUpdates
 		}
 		output, outputWriter := io.Pipe()
 		defer output.Close()

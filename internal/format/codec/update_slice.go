@@ -31,8 +31,8 @@ func (f UpdateFile) appendRange(output []byte, start, end int) ([]byte, error) {
 	return output, err
 }
 
-// ReadSlice returns the payload that has only the entries of partitions, which must pass Partitioning.CheckPartitions.
-func (f UpdateFile) ReadSlice(partitions []int) (output []byte, err error) {
+// AppendSlice appends the payload that has only the entries of partitions, which must pass Partitioning.CheckPartitions.
+func (f UpdateFile) AppendSlice(output []byte, partitions []int) (_ []byte, err error) {
 	offsets := slices.Clone(f.offsets)
 	for partition := range f.partitioning.GetPartitionCount() {
 		offsets[partition+1] = offsets[partition]
@@ -40,7 +40,7 @@ func (f UpdateFile) ReadSlice(partitions []int) (output []byte, err error) {
 			offsets[partition+1] += f.offsets[partition+1] - f.offsets[partition]
 		}
 	}
-	output = slices.Grow(encodeUpdateLengths(f.partitioning, offsets), offsets[len(offsets)-1]+updatePaddingSize)
+	output = slices.Grow(append(output, encodeUpdateLengths(f.partitioning, offsets)...), offsets[len(offsets)-1]+updatePaddingSize)
 	start, end := 0, f.offsets[0] // Adjacent segments share one read.
 	for _, partition := range partitions {
 		if f.offsets[partition] != end {

@@ -93,7 +93,7 @@ func TestUpdateSlicesAddUpToTheUpdate(t *testing.T) {
 			halves[half], expectedCounts[half] = append(halves[half], partition), expectedCounts[half]+count
 		}
 		for half, partitions := range halves {
-			slice, err := file.ReadSlice(partitions)
+			slice, err := file.AppendSlice(nil, partitions)
 			require.NoError(t, err)
 			summary, err := codec.InspectUpdate(p, slice)
 			require.Equal(t, expectedCounts[half], summary.EntryCount)
@@ -135,7 +135,7 @@ func checkUpdateDecoders(t require.TestingT, p *codec.Partitioning, payload []by
 		_, err = codec.DecodeUpdate(p, payload)
 		require.ErrorIs(t, err, codec.ErrMalformed)
 		if file, err := codec.OpenUpdateFile(p, io.NewSectionReader(bytes.NewReader(payload), 0, int64(len(payload)))); err == nil {
-			_, err = file.ReadSlice([]int{0, 2}) // It does not validate segments.
+			_, err = file.AppendSlice(nil, []int{0, 2}) // It does not validate segments.
 			require.NoError(t, err)
 		}
 		return
