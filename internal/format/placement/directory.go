@@ -97,21 +97,24 @@ func (d Directory) IsDurable(confirmations []Confirmation) bool {
 // Targets lists, by replica, the stores that take new payloads. It omits a replica without any.
 type Targets map[uint64][]Store
 
-// ListTargets includes a coordinator only if its replica has no other store, or if a majority needs it.
+// offloadingStoreCount other stores relieve their coordinator of payloads. A single one would only move the bottleneck to its link.
+const offloadingStoreCount = 2
+
+// ListTargets includes a coordinator only if its replica has fewer than offloadingStoreCount other stores, or if a majority needs it.
 func (d Directory) ListTargets() Targets {
-	targets, hasOtherStores := Targets{}, map[uint64]bool{}
+	targets, otherStoreCounts := Targets{}, map[uint64]int{}
 	for _, store := range d.Stores {
 		if !store.IsCoordinator() && !store.IsLeaving {
-			if hasOtherStores[store.Replica] = true; store.isActive() {
+			if otherStoreCounts[store.Replica]++; store.isActive() {
 				targets[store.Replica] = append(targets[store.Replica], store)
 			}
 		}
 	}
 	for _, isLastResort := range []bool{false, true} {
 		for _, store := range d.Stores {
-			isNeeded := !hasOtherStores[store.Replica] || isLastResort && !d.IsMajority(len(targets))
-			if store.IsCoordinator() && store.isActive() && targets[store.Replica] == nil && isNeeded {
-				targets[store.Replica] = []Store{store}
+			isNeeded := otherStoreCounts[store.Replica] < offloadingStoreCount || isLastResort && !d.IsMajority(len(targets)) && targets[store.Replica] == nil
+			if store.IsCoordinator() && store.isActive() && isNeeded && !slices.ContainsFunc(targets[store.Replica], Store.IsCoordinator) {
+				targets[store.Replica] = append(targets[store.Replica], store)
 			}
 		}
 	}
@@ -150,14 +153,16 @@ func (d Directory) ListCandidates(origin string, member uint32) Targets {
 	return targets
 }
 
-// ListUploadAddresses returns the aggregators, of two replicas if possible, to which member should upload.
+// ListUploadAddresses returns the aggregators, of two replicas if possible, to which member should upload, or none if its
+// store in every replica is the coordinator.
 func (d Directory) ListUploadAddresses(member uint32) (addresses []string) {
 	targets := d.ListTargets()
-	maps.DeleteFunc(targets, func(_ uint64, stores []Store) bool { return stores[0].IsCoordinator() })
-	for _, replica := range rotateSlice(slices.Sorted(maps.Keys(targets)), int(member)) {
-		addresses = append(addresses, targets[replica][d.getStoreIndex(member)%len(targets[replica])].Address)
+	for _, replica := range slices.Sorted(maps.Keys(targets)) {
+		if store := targets[replica][d.getStoreIndex(member)%len(targets[replica])]; !store.IsCoordinator() {
+			addresses = append(addresses, store.Address)
+		}
 	}
-	return addresses[:min(len(addresses), 2)]
+	return rotateSlice(addresses, int(member))[:min(len(addresses), 2)]
 }
 
 // ListAssignedStores returns the one store of each replica that must have the payload: the one that the payload names

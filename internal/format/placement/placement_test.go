@@ -58,10 +58,24 @@ func TestCoordinatorWithStoresTakesPayloadsOnlyIfAMajorityNeedsIt(t *testing.T) 
 	listTargets := func(directory Directory) []string {
 		return slices.Sorted(slices.Values(listNames(slices.Concat(slices.Collect(maps.Values(directory.ListTargets()))...))))
 	}
-	directory := newDirectory(1, 1, 0)
+	directory := newDirectory(2, 2, 0).markUnavailable("aggregator-1-1", "aggregator-2-1")
 	require.Equal(t, []string{"aggregator-1-0", "aggregator-2-0", "coordinator-3"}, listTargets(directory))
-	require.Equal(t, []string{"aggregator-2-0", "coordinator-3"}, listTargets(directory.markUnavailable("aggregator-1-0")))
-	require.Equal(t, []string{"aggregator-2-0", "coordinator-1"}, listTargets(directory.markUnavailable("aggregator-1-0", "coordinator-3")))
+	require.Equal(t, []string{"aggregator-2-0", "coordinator-3"}, listTargets(directory.markUnavailable("aggregator-1-0", "aggregator-1-1", "aggregator-2-1")))
+	require.Equal(t, []string{"aggregator-2-0", "coordinator-1"}, listTargets(directory.markUnavailable("aggregator-1-0", "aggregator-1-1", "aggregator-2-1", "coordinator-3")))
+}
+
+func TestCoordinatorSharesUploadsAndCopiesWithASingleStore(t *testing.T) {
+	directory, uploadCounts, copyCounts := newDirectory(1, 1, 1), map[string]int{}, map[string]int{}
+	for member := range uint32(600) {
+		origin := append(directory.ListUploadAddresses(member), fmt.Sprint("coordinator-", member%3+1))[0]
+		uploadCounts[origin]++
+		for _, stores := range directory.ListCandidates(origin, member) {
+			copyCounts[stores[0].Name]++
+		}
+	}
+	for _, store := range directory.Stores {
+		require.Equal(t, []int{100, 300}, []int{uploadCounts[store.Name], copyCounts[store.Name]}, store.Name)
+	}
 }
 
 func TestUploadsAndCopiesAreSpreadEvenly(t *testing.T) {
