@@ -56,3 +56,9 @@ func (c *Client) sendCommand(ctx context.Context, command request, input any) er
 		return err
 	})
 }
+
+// RevokeMemberUnordered names no command count, so many calls can succeed at once. A delayed attempt could revoke the member
+// again after a later command, so the caller must never invite name again.
+func (c *Client) RevokeMemberUnordered(ctx context.Context, name, reason string) error {
+	return c.postMessage(ctx, newCommand(protocol.RouteChangeMember), protocol.MemberChange{Name: name, Action: protocol.ActionRevoke, Reason: reason})
+}

@@ -111,13 +111,14 @@ func TestEveryReplicaIsRefilledAfterItHasLostAllMachines(t *testing.T) {
 // With one replica, each payload has one copy, which a removal must move first.
 func TestStoresAreAddedAndRemovedWithoutLosingAPayload(t *testing.T) {
 	t.Parallel()
-	c, firms := startStoreTraining(t, 1, 1)
-	c.expectError(1, "replica of aggregator 2 is 2, expected one of [1]", "cluster", "add-aggregator", "--address", c.reserveAddress(), "--replica", "2")
+	c, firms := startStoreTraining(t, 1, 2)
+	c.expectError(1, "replica of aggregator 3 is 2, expected one of [1]", "cluster", "add-aggregator", "--address", c.reserveAddress(), "--replica", "2")
 	runJSON[provision.Node](c.shell, "cluster", "add-aggregator", "--address", c.reserveAddress(), "--replica", "1")
 	require.NoError(t, c.cluster.ReloadDefinition())
 	clustertest.StartNodes(t, c.cluster)
+	require.Empty(t, listPayloadFiles(c.cluster.Coordinators...))
 	for roundCount, removed := range c.cluster.ListStores() {
-		require.Empty(t, listPayloadFiles(c.cluster.Coordinators...))
+		require.NotEmpty(t, listPayloadFiles(removed))
 		c.runCommand("cluster", "remove-aggregator", fmt.Sprint(removed.ID))
 		c.eraseNode(removed)
 		c.trainRound(firms...)
@@ -157,13 +158,14 @@ func TestStatusAndBackupNameAPayloadThatEveryStoreHasLost(t *testing.T) {
 
 func TestSilentStoreIsNotRemovedWithTheOnlyCopyOfAPayload(t *testing.T) {
 	t.Parallel()
-	c, _ := startStoreTraining(t, 1, 1)
+	c, _ := startStoreTraining(t, 1, 2)
 	silent := c.cluster.ListStores()[0]
+	require.Len(t, listPayloadFiles(silent), 1)
 	silent.KillProcess()
 	c.waitUntil(func(t *assert.CollectT) {
 		output, err := c.newCommand("cluster", "remove-aggregator", "1", "--timeout", "2s").CombinedOutput()
 		require.Error(c.t, err)
-		require.Contains(t, string(output), "may have the only copy of 2 payloads")
+		require.Contains(t, string(output), "may have the only copy of 1 payloads")
 	})
 	require.NoError(t, silent.StartProcess())
 	c.runCommand("cluster", "remove-aggregator", "1")

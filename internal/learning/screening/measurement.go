@@ -118,17 +118,22 @@ func (r *References) MeasureUpdate(update *codec.Update) (Measurement, error) {
 	return measurement, nil
 }
 
-// countBits adds, for each bit, the number of words in which it is set.
+// countBits adds, for each bit, the number of words in which it is set. It counts 15 words in 4-bit fields, and 255 in bytes.
 func countBits(counts *[referenceLimit]int, words []uint64) {
+	const nibbleOnes, lowNibbles = 0x1111_1111_1111_1111, 0x0f0f_0f0f_0f0f_0f0f
 	for block := range slices.Chunk(words, math.MaxUint8) {
-		for shift := range 8 {
-			var byteCounts uint64
-			for _, word := range block {
-				byteCounts += word >> (shift & 7) & 0x0101_0101_0101_0101
+		var byteCounts [8]uint64
+		for ; len(block) > 0; block = block[min(len(block), 15):] {
+			var count0, count1, count2, count3 uint64
+			for _, word := range block[:min(len(block), 15)] {
+				count0, count1, count2, count3 = count0+word&nibbleOnes, count1+word>>1&nibbleOnes, count2+word>>2&nibbleOnes, count3+word>>3&nibbleOnes
 			}
-			for bit := shift; bit < referenceLimit; bit += 8 {
-				counts[bit], byteCounts = counts[bit]+int(uint8(byteCounts)), byteCounts>>8
+			for shift, count := range [4]uint64{count0, count1, count2, count3} {
+				byteCounts[shift], byteCounts[shift+4] = byteCounts[shift]+count&lowNibbles, byteCounts[shift+4]+count>>4&lowNibbles
 			}
+		}
+		for bit := range counts {
+			counts[bit] += int(uint8(byteCounts[bit%8] >> (bit &^ 7)))
 		}
 	}
 }

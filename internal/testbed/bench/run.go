@@ -13,11 +13,9 @@ import (
 )
 
 const (
-	// finalCheckTimeout bounds the last checks, and the wait for the agents after the last fault.
+	// finalCheckTimeout bounds the last checks, the wait for the agents after the last fault, and the release of a given cluster.
 	finalCheckTimeout = 2 * time.Minute
-	// releaseTimeout allows for one revocation after the other across regions.
-	releaseTimeout = time.Hour
-	pollPeriod     = 50 * time.Millisecond
+	pollPeriod        = 50 * time.Millisecond
 )
 
 // Report is the result of a benchmark. docs/load-generator.md defines each key.

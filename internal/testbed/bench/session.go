@@ -191,7 +191,7 @@ func (s *Session) Close() (err error) {
 	if s.Cluster != nil {
 		err = s.Cluster.Close()
 	} else if s.Workload != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), finalCheckTimeout)
 		defer cancel()
 		err = s.Workload.ReleaseCluster(ctx)
 	}

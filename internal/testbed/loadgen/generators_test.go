@@ -1,11 +1,14 @@
 package loadgen_test
 
 import (
+	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator/localcluster/clustertest"
 	"sparsemerge/internal/testbed/bench"
 	"sparsemerge/internal/testbed/loadgen"
@@ -42,4 +45,33 @@ func runTwoGenerators(t *testing.T, parameterCount int) {
 		require.Empty(t, report.Violations)
 		require.Positive(t, report.TurnaroundP99Seconds)
 	}
+}
+
+// Only one command with a given count succeeds, so such revocations would delay the other generators' commands for minutes.
+func TestReleaseRevokesAllMembersWithoutCommandCounts(t *testing.T) {
+	cluster := clustertest.StartCluster(t, 1, 0)
+	workload, err := loadgen.EnrolMembers(t.Context(), cluster.Operator, loadgen.Config{MemberCount: 20, ParameterCount: 50_000, Compression: 100, DeadlineSeconds: 60})
+	require.NoError(t, err)
+	var countReads atomic.Int64
+	cluster.Operator.CoordinatorHTTP.Transport = commandCountObserver{cluster.Operator.CoordinatorHTTP.Transport, &countReads}
+	require.NoError(t, workload.ReleaseCluster(t.Context()))
+	require.Zero(t, countReads.Load())
+	status, err := cluster.Operator.Client.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Len(t, status.Members, 20)
+	for _, member := range status.Members {
+		require.Equal(t, protocol.MemberRevoked, member.State)
+	}
+}
+
+type commandCountObserver struct {
+	http.RoundTripper
+	readCount *atomic.Int64
+}
+
+func (o commandCountObserver) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == protocol.RouteCommandCount.FormatPath() {
+		o.readCount.Add(1)
+	}
+	return o.RoundTripper.RoundTrip(request)
 }

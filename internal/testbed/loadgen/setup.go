@@ -93,9 +93,7 @@ func (w *Workload) ReleaseCluster(ctx context.Context) error {
 		if w.config.isShared() && !w.isOwnMember(member) {
 			continue
 		}
-		group.Go(func() error {
-			return w.operator.Client.ChangeMember(ctx, protocol.MemberChange{Name: member.Name, Action: protocol.ActionRevoke, Reason: "benchmark ended"})
-		})
+		group.Go(func() error { return w.operator.Client.RevokeMemberUnordered(ctx, member.Name, "benchmark ended") })
 	}
 	return group.Wait()
 }
