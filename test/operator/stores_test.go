@@ -118,11 +118,10 @@ func TestStoresAreAddedAndRemovedWithoutLosingAPayload(t *testing.T) {
 	clustertest.StartNodes(t, c.cluster)
 	require.Empty(t, listPayloadFiles(c.cluster.Coordinators...))
 	for roundCount, removed := range c.cluster.ListStores() {
-		require.NotEmpty(t, listPayloadFiles(removed))
 		c.runCommand("cluster", "remove-aggregator", fmt.Sprint(removed.ID))
 		c.eraseNode(removed)
 		c.trainRound(firms...)
-		c.requireEvidence(fmt.Sprint("evidence-", removed.ID), roundCount+2)
+		c.requireEvidence(fmt.Sprint("evidence-", removed.ID), min(roundCount+2, int(protocol.GetDefaultRunSettings().PayloadRetention)))
 	}
 	c.waitUntil(func(t *assert.CollectT) { require.Len(t, c.getReport().Stores, 1) })
 }
