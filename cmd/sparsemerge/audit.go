@@ -33,6 +33,7 @@ func newAuditCommand() *cobra.Command {
 	command.Flags().Uint64Var(&filter.After, "after", 0, "skip the records up to this `sequence` number")
 	command.Flags().StringVar(&filter.Event, "event", "", "only this event, such as refused or version_published")
 	command.Flags().StringVar(&filter.MemberName, "member", "", "only the member with this `name`")
+	command.Flags().StringVar(&filter.Run, "run", "", "only the run with this name or id")
 	isCSV := command.Flags().Bool("csv", false, "print CSV for a spreadsheet")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if events := protocol.ListAuditEvents(); filter.Event != "" && !slices.Contains(events, filter.Event) {

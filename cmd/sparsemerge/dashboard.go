@@ -1,9 +1,12 @@
 package main
 
 import (
+	"net/url"
+
 	"github.com/spf13/cobra"
 
 	"sparsemerge/internal/coordinator/dashboard"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator"
 )
 
@@ -16,6 +19,7 @@ func newDashboardCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	directory := addClusterFlag(command)
+	selector := addRunFlag(command)
 	port := command.Flags().Uint16("port", 0, "loopback port, for an SSH tunnel (default: a free port)")
 	command.RunE = func(*cobra.Command, []string) error {
 		cluster, err := operator.OpenForStatus(*directory)
@@ -26,7 +30,11 @@ func newDashboardCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := printMessage(command, map[string]string{"url": server.URL}, "%s", server.URL); err != nil {
+		address := server.URL
+		if *selector != "" {
+			address += "?" + url.Values{protocol.ParameterRun: {*selector}}.Encode()
+		}
+		if err := printMessage(command, map[string]string{"url": address}, "%s", address); err != nil {
 			return err
 		}
 		return server.ServeRequests(command.Context())

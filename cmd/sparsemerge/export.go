@@ -12,7 +12,7 @@ import (
 )
 
 func addRunFlag(command *cobra.Command) *string {
-	return command.Flags().String("run", "", "name or id of the run (default: the newest run)")
+	return command.Flags().String("run", "", "name or id of the run (default: the production run)")
 }
 
 func newExportCommand() *cobra.Command {

@@ -92,25 +92,29 @@ func parseMemberName(argument string) (string, error) {
 }
 
 func newMemberListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List the members with their inclusion in the newest run (operator)", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "list", Short: "List the members with their inclusion in a run (operator)", Args: cobra.NoArgs}
+	selector := addRunFlag(command)
 	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
-		status, err := cluster.Client.GetStatus(ctx)
+		status, err := cluster.Client.GetRunStatus(ctx, *selector)
 		if err != nil {
 			return err
 		}
 		members := health.AnnotateMembers(status.Members, time.Now())
 		return printResult(command, members, func(output io.Writer) {
-			fmt.Fprintln(output, "ID\tNAME\tSTATE\tCONTRACTS\tLOSS GAIN\tROUNDS SAVED\tREFUSED\tLAST CONTACT\tNOTE")
+			fmt.Fprintln(output, "ID\tNAME\tSTATE\tCONTRACTS\tTOKENS\tLOSS GAIN\tROUNDS SAVED\tREFUSED\tLAST CONTACT\tNOTE")
 			for _, member := range members {
-				lastContact, lossGain := "-", "-"
+				lastContact, tokens, lossGain := "-", "-", "-"
+				if member.TokenCount > 0 {
+					tokens = formatCount(member.TokenCount)
+				}
 				if member.LossGain != nil {
 					lossGain = fmt.Sprintf("%.3f", *member.LossGain)
 				}
 				if member.LastContactSeconds != nil {
 					lastContact = formatSeconds(*member.LastContactSeconds) + " ago"
 				}
-				fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%d of %d\t%d\t%s\t%s\n", member.ID, member.Name, member.DisplayState,
-					formatCount(member.ContractCount), lossGain, member.SavedCount, member.EligibleCount, member.CountRefusals(), lastContact, escapeText(member.Note))
+				fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%s\t%d of %d\t%d\t%s\t%s\n", member.ID, member.Name, member.DisplayState,
+					formatCount(member.ContractCount), tokens, lossGain, member.SavedCount, member.EligibleCount, member.CountRefusals(), lastContact, escapeText(member.Note))
 			}
 		})
 	})

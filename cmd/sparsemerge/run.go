@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -50,18 +51,39 @@ func addSettingsFlags(command *cobra.Command) func(protocol.RunSettings) (protoc
 	}
 }
 
+// addMembersFlag adds --members, and returns the function that applies it. That returns the names in ascending order.
+func addMembersFlag(command *cobra.Command, defaultText string) func([]string) ([]string, error) {
+	names := command.Flags().StringSlice("members", nil, "the run's only members, as one CSV row of `names` (default: "+defaultText+")")
+	return func(members []string) ([]string, error) {
+		if !command.Flags().Changed("members") {
+			return members, nil
+		}
+		if len(*names) == 0 { // An unset shell variable must not include every member.
+			return nil, errors.New("--members is empty, expected names of `sparsemerge member list`")
+		}
+		for index, name := range *names {
+			(*names)[index] = operator.NormalizeName(name)
+		}
+		return slices.Compact(slices.Sorted(slices.Values(*names))), nil
+	}
+}
+
 func newRunCreateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "create --adapter DIRECTORY",
 		Short: "Start a run from a PEFT adapter directory",
-		Long: "Start a run with every active member. Only one run is active at a time.\n" +
+		Long: "Start the production run, or with --experiment a run beside it that never replaces its adapter.\n" +
 			"Settings come from the defaults, then --settings, then --set, then --rounds or --duration.\n" +
 			"Without rounds or a duration, the run trains for one hour.",
-		Example: "  sparsemerge run create --adapter initial-adapter --duration 8h --set minimum_members=20",
-		Args:    cobra.NoArgs,
+		Example: "  sparsemerge run create --adapter initial-adapter --duration 8h --set minimum_members=20\n" +
+			"  sparsemerge run create --adapter rank-32 --experiment rank-32 --members adler,baker,chen,diaz,evans,fox",
+		Args: cobra.NoArgs,
 	}
 	directory := command.Flags().String("adapter", "", "`directory` with adapter_config.json and adapter_model.safetensors")
 	name := command.Flags().String("name", "", "name of the run (default: the adapter directory's name)")
+	experiment := command.Flags().String("experiment", "", "start an experiment with this `name`, which members pass to their trainers")
+	command.MarkFlagsMutuallyExclusive("name", "experiment")
+	overrideMembers := addMembersFlag(command, "every member, also those who join later")
 	overrideSettings := addSettingsFlags(command)
 	requireFlag(command, "adapter")
 	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
@@ -69,19 +91,26 @@ func newRunCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		path, err := filepath.Abs(*directory)
+		if err != nil {
+			return err
+		}
 		initial, err := adapter.ReadVersion(*directory)
 		if err != nil {
 			return err
 		}
-		if *name == "" {
-			path, err := filepath.Abs(*directory)
-			if err != nil {
-				return err
-			}
-			*name = filepath.Base(path)
+		request := protocol.RunRequest{Run: protocol.NewRunID(), Name: cmp.Or(*name, filepath.Base(path)), Settings: settings}
+		if request.IsExperiment = command.Flags().Changed("experiment"); request.IsExperiment {
+			request.Name = *experiment
 		}
-		cluster.WaitForLastResult(ctx)
-		id, err := cluster.CreateRun(ctx, *name, settings, initial.Specification, initial.Values, initial.CoordinateMap)
+		if request.Members, err = overrideMembers(nil); err != nil {
+			return err
+		}
+		if err := cluster.CheckRunRequest(ctx, request); err != nil {
+			return err
+		}
+		cluster.WaitForLastResult(ctx, *experiment)
+		id, err := cluster.SubmitRun(ctx, request, initial)
 		if err != nil {
 			return err
 		}
@@ -95,8 +124,8 @@ func newRunContinueCommand() *cobra.Command {
 		Use:   "continue",
 		Short: "Start a new run from the result of a run",
 		Long: "Stop a run unless it has ended, and start a new one from its result. If that is undecided, it starts from the\n" +
-			"newest version that is known to be no worse than the run's start. The new run has the same settings, except\n" +
-			"those that are given. Trainers that run with --follow join it.",
+			"newest version that is known to be no worse than the run's start. The new run has the same settings and members,\n" +
+			"except those that are given. An experiment stays one. Trainers that run with --follow join it.",
 		Example: "  sparsemerge run continue --rounds 40",
 		Args:    cobra.NoArgs,
 		PreRun:  reduceHeapGrowth,
@@ -107,6 +136,9 @@ func newRunContinueCommand() *cobra.Command {
 	last := command.Flags().Bool("last", false, "start from the last version, even if the members have not accepted it")
 	command.MarkFlagsMutuallyExclusive("version", "last")
 	objective := command.Flags().String("objective", "", "kinds of records to train on, such as chat or text+chat; the members' policies must allow it")
+	overrideMembers := addMembersFlag(command, "those of the previous run")
+	hasAllMembers := command.Flags().Bool("all-members", false, "include every member, even if the previous run named its members")
+	command.MarkFlagsMutuallyExclusive("members", "all-members")
 	overrideSettings := addSettingsFlags(command)
 	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
 		if *objective != "" && !slices.Contains(protocol.BuiltInObjectives, *objective) {
@@ -120,18 +152,27 @@ func newRunContinueCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		created, err := cluster.FindUnconfirmedContinuation(ctx, previous.ID)
+		request := protocol.RunRequest{Run: protocol.NewRunID(), Name: cmp.Or(*name, previous.Name), Settings: settings, IsExperiment: previous.Experiment != ""}
+		if request.GetExperiment() != previous.Experiment {
+			return fmt.Errorf("--name is %q, but an experiment keeps its name; use `sparsemerge export` and `sparsemerge run create`", *name)
+		}
+		if !*hasAllMembers {
+			if request.Members, err = overrideMembers(previous.Members); err != nil {
+				return err
+			}
+		}
+		created, err := cluster.FindUnconfirmedContinuation(ctx, previous.Experiment, previous.ID)
 		if err != nil {
 			return err
 		}
-		if created != nil && settings == created.Settings && cmp.Or(*name, previous.Name) == created.Name {
+		if created != nil && settings == created.Settings && request.Name == created.Name && slices.Equal(request.Members, created.Members) {
 			return printCreatedRun(ctx, command, cluster, created.ID, " in the previous attempt of this command,")
 		}
 		start := operator.StartChoice{IsLast: *last, Objective: *objective}
 		if command.Flags().Changed("version") {
 			start.Version = version
 		}
-		id, source, err := cluster.ContinueRun(ctx, previous.ID, start, cmp.Or(*name, previous.Name), settings)
+		id, source, err := cluster.ContinueRun(ctx, previous.ID, start, request)
 		if err != nil {
 			return err
 		}
@@ -152,18 +193,21 @@ func printCreatedRun(ctx context.Context, command *cobra.Command, cluster *opera
 	if err != nil {
 		return err
 	}
-	status, err := cluster.Client.GetStatus(ctx)
+	status, err := cluster.Client.GetRunStatus(ctx, id.String())
 	if err != nil {
 		return err
 	}
-	if err := cluster.ClearContinuation(); err != nil {
+	if err := cluster.ClearContinuation(run.Experiment); err != nil {
 		return err
 	}
 	return printResult(command, run, func(output io.Writer) {
 		fmt.Fprintf(output, "Created run %q (%s)%s with %s parameters; it is %s.\n", run.Name, run.ID, origin, formatCount(run.ParameterCount), run.State)
 		fmt.Fprintf(output, "The run is %s.\n", describePrivacy(run.Settings))
 		if message := health.DescribeMissingMembers(status); message != "" {
-			fmt.Fprintf(output, "Note: %s.\n", message)
+			fmt.Fprintf(output, "Note: %s.\n", health.SelectRunInCommands(message, run.Experiment))
+		}
+		if run.Experiment != "" {
+			fmt.Fprintf(output, "It is an %s. Members pass --experiment %s to their trainers; pass --run %[2]s to other commands.\n", describeKind(run), run.Name)
 		}
 	})
 }
@@ -171,16 +215,17 @@ func printCreatedRun(ctx context.Context, command *cobra.Command, cluster *opera
 func newRunUpdateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "update",
-		Short: "Change the settings of the newest run, or extend it",
+		Short: "Change the settings of a run, or extend it",
 		Long: "Change settings from the next round on; the audit log records the change, and members need no restart.\n" +
 			"A higher --rounds or --duration also continues a complete run. Privacy cannot be changed.",
 		Example: "  sparsemerge run update --rounds 120 --set training_seconds=90",
 		Args:    cobra.NoArgs,
 	}
 	overrideSettings := addSettingsFlags(command)
+	selector := addRunFlag(command)
 	command.MarkFlagsOneRequired("rounds", "duration", "settings", "set")
 	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
-		run, err := cluster.FindRun(ctx, "")
+		run, err := cluster.FindRun(ctx, *selector)
 		if err != nil {
 			return err
 		}
@@ -191,7 +236,7 @@ func newRunUpdateCommand() *cobra.Command {
 		if run, err = cluster.UpdateRun(ctx, run, settings); err != nil {
 			return err
 		}
-		if err := cluster.ClearContinuation(); err != nil {
+		if err := cluster.ClearContinuation(run.Experiment); err != nil {
 			return err
 		}
 		return printMessage(command, run, "Updated run %q from its next round on; it is %s, with %s trained.\nThe run is %s.",
@@ -202,12 +247,13 @@ func newRunUpdateCommand() *cobra.Command {
 
 func newRunControlCommand(action protocol.RunAction, summary string) *cobra.Command {
 	command := &cobra.Command{Use: string(action), Short: summary, Args: cobra.NoArgs}
+	selector := addRunFlag(command)
 	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
-		run, err := cluster.ControlRun(ctx, action)
+		run, err := cluster.ControlRun(ctx, *selector, action)
 		if err != nil {
 			return err
 		}
-		if err := cluster.ClearContinuation(); err != nil {
+		if err := cluster.ClearContinuation(run.Experiment); err != nil {
 			return err
 		}
 		return printMessage(command, run, "Run %q is %s at version %d.", run.Name, run.State, run.Version)
@@ -216,17 +262,17 @@ func newRunControlCommand(action protocol.RunAction, summary string) *cobra.Comm
 }
 
 func newRunListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List the runs, oldest first", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "list", Short: "List the production runs and then the experiments, oldest first", Args: cobra.NoArgs}
 	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
 		status, err := cluster.Client.GetStatus(ctx)
 		if err != nil {
 			return err
 		}
-		return printResult(command, append([]protocol.RunStatus{}, status.Runs...), func(output io.Writer) {
-			fmt.Fprintln(output, "ID\tNAME\tSTATE\tVERSION\tTRAINED\tPARAMETERS")
-			for _, run := range status.Runs {
-				fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\n",
-					run.ID, run.Name, run.State, run.Version, describeProgress(run), formatCount(run.ParameterCount))
+		return printResult(command, status.ListRuns(), func(output io.Writer) {
+			fmt.Fprintln(output, "ID\tNAME\tSTATE\tVERSION\tTRAINED\tPARAMETERS\tKIND")
+			for _, run := range status.ListRuns() {
+				fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\t%s\n",
+					run.ID, run.Name, run.State, run.Version, describeProgress(run), formatCount(run.ParameterCount), describeKind(run))
 			}
 		})
 	})

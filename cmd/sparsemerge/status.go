@@ -22,14 +22,15 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the run, the members, the nodes and any warnings",
-		Long: "Show the newest run, the members, the nodes and any warnings, each with its remedy.\n" +
+		Long: "Show a run, the members, the nodes and any warnings, each with its remedy.\n" +
 			"Without a quorum, it shows what each coordinator knows by itself and exits with code 3.\n" +
 			"--cluster may also be a copy of monitor/.",
 		Args: cobra.NoArgs,
 	}
+	selector := addRunFlag(command)
 	strict := command.Flags().Bool("strict", false, "exit with code 5 if there is a warning")
 	setClusterAction(command, operator.OpenForStatus, 10*time.Second, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
-		report, err := cluster.NewReporter().GetReport(ctx)
+		report, err := cluster.NewReporter().GetReport(ctx, *selector)
 		if report == nil {
 			return err
 		}
@@ -43,13 +44,18 @@ func newStatusCommand() *cobra.Command {
 
 func printReport(output io.Writer, report *health.Report) {
 	if report.HasQuorum {
-		if len(report.Runs) == 0 {
-			fmt.Fprintln(output, "Run\tnone; start one with `sparsemerge run create`")
+		if run, exists := report.GetSelectedRun(); exists {
+			printRun(output, run)
 		} else {
-			printRun(output, report.Runs[len(report.Runs)-1])
+			fmt.Fprintln(output, "Run\tnone; start one with `sparsemerge run create`")
 		}
 		if report.Evaluation != nil {
 			printCurve(output, *report.Evaluation)
+		}
+		for _, run := range report.OtherRuns {
+			if !run.IsArchived {
+				fmt.Fprintf(output, "Other run\t%s (%s), %s at version %d\n", run.Name, describeKind(run), run.State, run.Version)
+			}
 		}
 		stateCounts := map[string]uint64{}
 		for _, member := range report.Members {
@@ -88,6 +94,9 @@ func printReport(output io.Writer, report *health.Report) {
 
 func printRun(output io.Writer, run protocol.RunStatus) {
 	fmt.Fprintf(output, "Run\t%s (%s), %s\n", run.Name, run.ID, run.State)
+	if run.Experiment != "" || run.Members != nil {
+		fmt.Fprintf(output, "Kind\t%s\n", describeKind(run))
+	}
 	fmt.Fprintf(output, "Privacy\t%s\n", describePrivacy(run.Settings))
 	fmt.Fprintf(output, "Version\t%d; %s trained\n", run.Version, describeProgress(run))
 	if round := run.Round; round != nil {
@@ -144,6 +153,17 @@ func printCurve(output io.Writer, curve health.CurveReport) {
 	for _, score := range last.Scores {
 		fmt.Fprintf(output, "Operator's task\t%s\n", describeScore(score, last.Version))
 	}
+}
+
+func describeKind(run protocol.RunStatus) string {
+	kind := "production"
+	if run.Experiment != "" {
+		kind = "experiment"
+	}
+	if run.Members != nil {
+		kind += fmt.Sprintf(" of %d members", len(run.Members))
+	}
+	return kind
 }
 
 func describeScore(score protocol.TaskScore, version uint32) string {

@@ -43,6 +43,8 @@ type Config struct {
 	HTTP         *http.Client
 	Coordinators []string // host:port
 	Keys         protocol.KeyChain
+	// Experiment selects the run that views show. If it is empty, they show the production run.
+	Experiment string
 	// StoreKeys, if set, receives the chain with each new epoch before the client uses it.
 	StoreKeys func(protocol.KeyChain) error
 	// CacheHTTP, if set, accepts only aggregators. A member's downloads then use the caches that its views list.
@@ -76,6 +78,8 @@ type Client struct {
 	excerptView atomic.Pointer[protocol.View]
 	// requiredLink is the value of protocol.ParameterRequiredLink.
 	requiredLink atomic.Pointer[float64]
+	// idleReason is the value of protocol.ParameterIdleReason.
+	idleReason atomic.Pointer[string]
 	// leadTime is the value of protocol.ParameterLeadSeconds, or 0.
 	leadTime atomic.Int64
 
@@ -114,6 +118,15 @@ func (c *Client) GetCoordinators() []string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return slices.Clone(c.coordinators)
+}
+
+// SelectExperiment returns a client with another Config.Experiment.
+func (c *Client) SelectExperiment(experiment string) *Client {
+	config := c.config
+	config.Coordinators, config.Experiment = c.GetCoordinators(), experiment
+	selected := NewClient(config)
+	selected.keys, selected.silence = c.keys, c.silence
+	return selected
 }
 
 // SelectReplica returns a client that calls only address, at most attemptLimit times per call.

@@ -7,7 +7,9 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
+	"unicode"
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
@@ -85,6 +87,13 @@ func (c *Client) GetRequiredLink() float64 {
 	return 0
 }
 
+// SetIdleReason makes later view requests report why the member does not train, or nothing if reason is empty.
+// It shortens reason to what the protocol admits.
+func (c *Client) SetIdleReason(reason string) {
+	reason = strings.Join(strings.FieldsFunc(reason, unicode.IsControl), " ")
+	c.idleReason.Store(new(strings.ToValidUTF8(reason[:min(len(reason), protocol.MaximumIdleReasonSize)], "")))
+}
+
 // SetLeadTime makes later view requests report leadTime as protocol.ParameterLeadSeconds.
 func (c *Client) SetLeadTime(leadTime time.Duration) {
 	c.leadTime.Store(int64(leadTime))
@@ -94,6 +103,12 @@ func (c *Client) newViewRequest(tag string, readiness protocol.Readiness) reques
 	message := newRequest(protocol.RouteView)
 	message.isView = true
 	message.path += "?" + url.Values{"tag": {tag}, protocol.ParameterReadiness: {string(readiness)}}.Encode()
+	if c.config.Experiment != "" {
+		message.path += "&" + protocol.ParameterExperiment + "=" + url.QueryEscape(c.config.Experiment)
+	}
+	if reason := c.idleReason.Load(); reason != nil && *reason != "" {
+		message.path += "&" + protocol.ParameterIdleReason + "=" + url.QueryEscape(*reason)
+	}
 	if leadTime := time.Duration(c.leadTime.Load()); leadTime > 0 {
 		message.path += fmt.Sprintf("&%s=%.3f", protocol.ParameterLeadSeconds, leadTime.Seconds())
 	}
@@ -108,6 +123,9 @@ func (c *Client) pollReplica(ctx context.Context, address string, stallTimeout t
 	err = c.callReplica(ctx, address, stallTimeout, c.newViewRequest(tag, readiness), func(content []byte) error {
 		if err := json.Unmarshal(content, &view.View); err != nil {
 			return err
+		}
+		if view.Experiment != c.config.Experiment {
+			return fmt.Errorf("the view is of experiment %q, expected %q; the operator must upgrade the coordinators", view.Experiment, c.config.Experiment)
 		}
 		if err := c.requireKeyEpoch(ctx, address, stallTimeout, view.KeyEpoch); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/url"
 	"time"
 
 	"sparsemerge/internal/format/digest"
@@ -17,9 +18,20 @@ type StagedBlob struct {
 	Content io.ReaderAt
 }
 
-// GetStatus returns the status of the cluster. It needs a quorum; see GetReplicaReport.
+// GetStatus returns the status of the cluster and of the production run.
 func (c *Client) GetStatus(ctx context.Context) (protocol.Status, error) {
-	return callJSON[protocol.Status](ctx, c, newRequest(protocol.RouteStatus), nil)
+	return c.GetRunStatus(ctx, "")
+}
+
+// GetRunStatus is GetStatus for the run that selector, a value of protocol.ParameterRun, names.
+func (c *Client) GetRunStatus(ctx context.Context, selector string) (protocol.Status, error) {
+	message := newRequest(protocol.RouteStatus)
+	message.path += "?" + url.Values{protocol.ParameterRun: {selector}}.Encode()
+	status, err := callJSON[protocol.Status](ctx, c, message, nil)
+	if run, _ := status.GetSelectedRun(); err == nil && selector != "" && !protocol.MatchesRun(selector, run.Name, run.ID) {
+		return status, fmt.Errorf("select run %q: %w", selector, ErrUnknownRoute)
+	}
+	return status, err
 }
 
 // CheckReadiness returns nil if a replica has a quorum and has caught up.

@@ -17,9 +17,18 @@ import (
 // uploadAccess needs no barrier, because a receipt is final whichever replica's committed state it comes from.
 var uploadAccess = access{roles: []identity.Role{identity.RoleMember}, skipsBarrier: true}
 
+// admissionService decides the uploads that the stores receive.
+type admissionService struct {
+	machine  *machine
+	log      *commandLog
+	keys     *keyring
+	versions *versionSource
+	refusals *refusalLog
+}
+
 // admission answers a store about one step of an upload.
 type admission struct {
-	service *coordinator
+	service *admissionService
 	// call is that of the authenticated member.
 	call   *apiCall
 	upload placement.Upload
@@ -32,7 +41,7 @@ type admission struct {
 // handleUpdate receives an upload with the coordinator's own store.
 func (c *coordinator) handleUpdate(call *apiCall) (any, error) {
 	return c.intake.ReceiveUpdate(call.response, call.request, func(ctx context.Context, upload placement.Upload) (placement.Admission, error) {
-		return c.admitUpload(ctx, call, upload)
+		return c.admissions.admitUpload(ctx, call, upload)
 	})
 }
 
@@ -47,7 +56,7 @@ func (c *coordinator) handleAdmission(call *apiCall) (any, error) {
 	}
 	memberCall := &apiCall{request: call.request, peer: identity.Peer{Role: identity.RoleMember, MemberKey: upload.MemberKey}}
 	answer, err := c.authorizeAndServe(memberCall, uploadAccess, func(call *apiCall) (any, error) {
-		return c.admitUpload(call.request.Context(), call, upload)
+		return c.admissions.admitUpload(call.request.Context(), call, upload)
 	})
 	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal && refusal != errInvalidCertificate {
 		c.countAccessRefusal(refusal.Code)
@@ -57,8 +66,8 @@ func (c *coordinator) handleAdmission(call *apiCall) (any, error) {
 }
 
 // admitUpload returns a refusal as the error, once that is logged.
-func (c *coordinator) admitUpload(ctx context.Context, call *apiCall, upload placement.Upload) (answer placement.Admission, err error) {
-	a := &admission{service: c, call: call, upload: upload}
+func (s *admissionService) admitUpload(ctx context.Context, call *apiCall, upload placement.Upload) (answer placement.Admission, err error) {
+	a := &admission{service: s, call: call, upload: upload}
 	if a.run, err = call.parseRun(); err != nil {
 		return answer, err
 	}
@@ -69,16 +78,16 @@ func (c *coordinator) admitUpload(ctx context.Context, call *apiCall, upload pla
 		outcome, err = a.decideUpdate(ctx)
 	}
 	if err != nil && !a.isDeferred {
-		err = c.logRefusal(ctx, round.LogRefusal{Run: a.run, Round: a.header.Round, Member: call.member}, err)
+		err = s.refusals.logRefusal(ctx, round.LogRefusal{Run: a.run, Round: a.header.Round, Member: call.member}, err)
 	}
 	if err != nil || outcome == "" {
 		return answer, err
 	}
 	if outcome == protocol.OutcomeStale {
-		c.counts.addStaleUpdate(call.member)
+		s.refusals.addStaleUpdate(call.member)
 	}
-	receipt, err := signMessage(c, protocol.Receipt{Run: a.run, Member: call.member, Round: a.header.Round, Update: upload.Digest, Outcome: outcome})
-	return placement.Admission{Receipt: &receipt}, err
+	receipt, err := signMessage(s.keys, protocol.Receipt{Run: a.run, Member: call.member, Round: a.header.Round, Update: upload.Digest, Outcome: outcome})
+	return placement.Admission{Receipt: receipt}, err
 }
 
 // parseHeader verifies the member's signature, so that a store cannot make up an update's header.
@@ -106,7 +115,7 @@ func (a *admission) findTerms(ctx context.Context) (placement.Terms, error) {
 	terms, err := a.readTerms(ctx)
 	if code := protocol.GetCode(err); code == protocol.CodeUnknownRound || code == protocol.CodeNotFound {
 		// This replica may be behind the one that told the member about the round.
-		if err := a.service.waitForBarrier(ctx); err != nil {
+		if err := a.service.log.waitForBarrier(ctx); err != nil {
 			return terms, err
 		}
 		terms, err = a.readTerms(ctx)
@@ -129,13 +138,13 @@ func (a *admission) readTerms(ctx context.Context) (terms placement.Terms, err e
 			return run.RefuseUnopenedRound(a.header.Round)
 		}
 		_, isSaved := run.Round.Saved[a.call.member]
-		terms.Plan, terms.ChecksumKey, terms.IsOpen = run.Round.Descriptor.Plan, a.service.getChecksumKey(run.Round), !run.Round.Closed && !isSaved
+		terms.Plan, terms.ChecksumKey, terms.IsOpen = run.Round.Descriptor.Plan, a.service.keys.getChecksumKey(run.Round), !run.Round.Closed && !isSaved
 		return nil
 	})
 	if err != nil || !isPublished {
 		return terms, err
 	}
-	manifest, _, err := a.service.GetManifest(ctx, a.run, a.header.Round)
+	manifest, _, err := a.service.versions.GetManifest(ctx, a.run, a.header.Round)
 	terms.Plan = manifest.Plan
 	return terms, err
 }
@@ -151,7 +160,7 @@ func (a *admission) decideUpdate(ctx context.Context) (protocol.Outcome, error) 
 	outcome, err := a.checkAgainstState(ctx, save)
 	if protocol.GetCode(err) != "" {
 		// This replica may be behind one that has given the update a receipt. A sender that disconnects must not escape the audit log.
-		if err := a.service.waitForBarrier(context.WithoutCancel(ctx)); err != nil {
+		if err := a.service.log.waitForBarrier(context.WithoutCancel(ctx)); err != nil {
 			return "", err
 		}
 		outcome, err = a.checkAgainstState(ctx, save)
@@ -168,7 +177,7 @@ func (a *admission) decideUpdate(ctx context.Context) (protocol.Outcome, error) 
 		return outcome, err
 	}
 	// The round was published in the meantime; the barrier brings its manifest to this replica.
-	if err := a.service.waitForBarrier(ctx); err != nil {
+	if err := a.service.log.waitForBarrier(ctx); err != nil {
 		return "", err
 	}
 	outcome, _, err = a.lookUpOutcome(ctx, save)
@@ -202,7 +211,7 @@ func (a *admission) submitUntilDecided(ctx context.Context, save round.Save) (pr
 	for {
 		progress := a.service.machine.watchProgress()
 		result, err := a.executeAcrossElection(ctx, &round.Command{Save: &save, Confirmations: a.upload.Confirmations})
-		if a.isDeferred = result.IsDeferred; !a.isDeferred || !a.upload.HasHeartbeats || !a.service.isConnected.Load() {
+		if a.isDeferred = result.IsDeferred; !a.isDeferred || !a.upload.HasHeartbeats || !a.service.log.isConnected.Load() {
 			return result.Outcome, err
 		}
 		select {
@@ -216,10 +225,10 @@ func (a *admission) submitUntilDecided(ctx context.Context, save round.Save) (pr
 // executeAcrossElection repeats a command that was lost with the leader, or previewed before this replica had applied the
 // registration of a store. A refusal would make the member upload its update again.
 func (a *admission) executeAcrossElection(ctx context.Context, command *round.Command) (round.Result, error) {
-	result, err := a.service.executeCommand(ctx, command)
+	result, err := a.service.log.executeCommand(ctx, command)
 	isTransient := errors.Is(err, replica.ErrUnavailable) || protocol.GetCode(err) == protocol.CodeUnavailable && !result.IsDeferred
-	if isTransient && a.service.waitForBarrier(ctx) == nil {
-		return a.service.executeCommand(ctx, command)
+	if isTransient && a.service.log.waitForBarrier(ctx) == nil {
+		return a.service.log.executeCommand(ctx, command)
 	}
 	return result, err
 }
@@ -240,7 +249,7 @@ func (a *admission) lookUpOutcome(ctx context.Context, save *round.Save) (outcom
 	case result.Outcome != "":
 		return result.Outcome, isPending, nil
 	}
-	manifest, _, err := a.service.GetManifest(ctx, a.run, save.Round)
+	manifest, _, err := a.service.versions.GetManifest(ctx, a.run, save.Round)
 	if err != nil {
 		return "", false, err
 	}

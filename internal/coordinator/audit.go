@@ -47,7 +47,7 @@ func (c *coordinator) archiveAudit(ctx context.Context) error {
 	command := &round.ArchiveAudit{
 		FirstSequence: archive.Records[0].Sequence, LastSequence: archive.Records[len(archive.Records)-1].Sequence, Digest: digest.ComputeSHA256(content),
 	}
-	_, err = c.executeCommand(ctx, &round.Command{ArchiveAudit: command}, replica.Blob{Digest: command.Digest, Content: content})
+	_, err = c.log.executeCommand(ctx, &round.Command{ArchiveAudit: command}, replica.Blob{Digest: command.Digest, Content: content})
 	return err
 }
 

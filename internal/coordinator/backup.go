@@ -53,7 +53,7 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 		if isLost(blob.Digest) {
 			continue
 		}
-		stored, err := c.manifests.ReadManifest(call.request.Context(), blob, 0)
+		stored, err := c.versions.manifests.ReadManifest(call.request.Context(), blob, 0)
 		if err != nil {
 			return nil, err
 		}

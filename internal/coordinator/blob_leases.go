@@ -25,9 +25,9 @@ func (c *coordinator) handleLease(call *apiCall) (any, error) {
 // leaseBlobs adds the blobs and updates of state to a lease. It requires the state's lock, so that no command drops them first.
 func (c *coordinator) leaseBlobs(id string, state *round.State) (updates []digest.Digest) {
 	c.leases.extendLease(id, c.node.GetStore().PinBlobs(state.ListBlobs()...))
-	if run := state.GetLastRun(); run != nil {
-		var release func()
-		updates, release = c.payloads.addLease(run)
+	for _, run := range state.ListCurrentRuns() {
+		names, release := c.payloads.addLease(run)
+		updates = append(updates, names...)
 		c.leases.extendLease(id, release)
 	}
 	return updates

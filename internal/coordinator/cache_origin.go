@@ -47,23 +47,35 @@ type cacheOrigin struct {
 func newCacheOrigin(c *coordinator) (*cacheOrigin, error) {
 	indices, err := lru.New[digest.Digest, func() (shard.ChunkIndex, error)](chunkIndexCacheSize)
 	return &cacheOrigin{
-		machine: c.machine, node: c.node, pool: c.pool, listCoordinators: c.listCoordinators, waitForBarrier: c.waitForBarrier,
+		machine: c.machine, node: c.node, pool: c.pool, listCoordinators: c.peers.listCoordinators, waitForBarrier: c.log.waitForBarrier,
 		startTime: time.Now(), indices: indices,
 	}, err
+}
+
+// isCacheable reports whether every member may download the run. A cache serves each of its blobs to any member.
+func isCacheable(run *round.Run) bool {
+	return run.Ending != protocol.RunRestored && run.Members == nil
 }
 
 // assignCaches returns view.Caches. The coordinators offer half of their links, if the caches cannot serve every member at the
 // speed that the rounds are planned for.
 func (o *cacheOrigin) assignCaches(view protocol.View, linkMbit float64) []string {
 	var memberCount int
-	o.machine.readState(func(state *round.State) { memberCount = len(state.Members) })
+	isCached := true
+	o.machine.readState(func(state *round.State) {
+		run := state.GetCurrentRun(view.Experiment)
+		memberCount, isCached = len(state.Members), run == nil || run.Members == nil
+	})
+	if !isCached {
+		return nil
+	}
 	return mergepool.AssignCaches(o.pool.ListCaches(), view.Member.ID, float64(memberCount)*view.SlowestLinkMbit, float64(len(o.listCoordinators()))*linkMbit/2)
 }
 
 func (o *cacheOrigin) getCacheState() (current shard.CacheState) {
 	o.machine.readState(func(state *round.State) {
 		current.KeyRevision = o.machine.keyRevision
-		if run := state.GetLastRun(); run != nil && run.Ending != protocol.RunRestored {
+		if run := state.GetCurrentRun(""); run != nil && isCacheable(run) {
 			current.NewestBlob = run.GetRoundDownload(run.GetVersion()).Digest
 		}
 	})
@@ -73,7 +85,7 @@ func (o *cacheOrigin) getCacheState() (current shard.CacheState) {
 func (o *cacheOrigin) checkDownload(name digest.Digest) (err error) {
 	o.machine.readState(func(state *round.State) {
 		if name.IsZero() || !slices.ContainsFunc(state.Runs, func(run *round.Run) bool {
-			return run.Ending != protocol.RunRestored &&
+			return isCacheable(run) &&
 				(run.CoordinateMap == name || slices.ContainsFunc(run.ListDownloads(), func(blob protocol.BlobReference) bool { return blob.Digest == name }))
 		}) {
 			err = protocol.NewRefusal(protocol.CodeGone, "blob %s is not a retained download; ask a coordinator", name)

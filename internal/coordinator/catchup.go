@@ -73,17 +73,18 @@ func (c *coordinator) copySegment(ctx context.Context, id protocol.RunID, start 
 func (c *coordinator) copyPublishedSegment(ctx context.Context, id protocol.RunID, start int) (version uint32, values []float32, err error) {
 	parameterCount := 0
 	c.machine.readState(func(state *round.State) {
-		if run := state.GetLastRun(); run != nil && run.ID == id {
+		if run, err := state.FindRun(id); err == nil {
 			version, parameterCount = run.GetVersion(), run.ParameterCount
 		}
 	})
-	if parameterCount == 0 {
-		return 0, nil, protocol.NewRefusal(protocol.CodeGone, "run %s is not the newest run; request a download plan", id)
+	cache := c.runs.findWeights(id)
+	if cache == nil {
+		return 0, nil, protocol.NewRefusal(protocol.CodeGone, "the weights of run %s are not in memory; request a download plan", id)
 	}
 	// A client that disconnects must not interrupt a delta, which would invalidate the cache.
 	synchronizeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), viewTimeout)
 	defer cancel()
-	err = c.weights.readVersion(synchronizeContext, id, parameterCount, version, func(held *model.Model) error {
+	err = cache.readVersion(synchronizeContext, id, parameterCount, version, func(held *model.Model) error {
 		values = slices.Clone(held.Values[start:min(start+weights.SegmentLength, parameterCount)])
 		return nil
 	})

@@ -21,5 +21,5 @@ func TestASavedUpdateHasAChecksumThatNoAggregatorCanCompute(t *testing.T) {
 	require.NoError(t, err)
 	public, err := codec.InspectUpdate(f.partitioning, update[protocol.UpdateOverhead:])
 	require.NoError(t, err)
-	require.NotContains(t, []uint64{0, public.Checksum}, state.GetLastRun().Round.Saved[1].Checksum)
+	require.NotContains(t, []uint64{0, public.Checksum}, state.GetCurrentRun("").Round.Saved[1].Checksum)
 }

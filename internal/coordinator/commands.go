@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"sparsemerge/internal/coordinator/round"
@@ -27,39 +28,48 @@ const (
 // memberKeyContextKey identifies, in the context of a member's request, the key that authenticated it.
 type memberKeyContextKey struct{}
 
+// commandLog is a replica's access to the replicated log: it makes reads linearizable and executes commands.
+type commandLog struct {
+	machine *machine
+	node    *replica.Node
+	peers   *peerSet
+	// isConnected is true while the latest linearizable read barrier of probeQuorum succeeded. wasLeader is the role at that time.
+	isConnected, wasLeader atomic.Bool
+}
+
 // waitForBarrier returns once the local state includes every command that was committed before the call.
-func (c *coordinator) waitForBarrier(ctx context.Context) error {
-	if !c.isConnected.Load() {
-		return c.waitForReadIndex(ctx, disconnectedBarrierTimeout)
+func (l *commandLog) waitForBarrier(ctx context.Context) error {
+	if !l.isConnected.Load() {
+		return l.waitForReadIndex(ctx, disconnectedBarrierTimeout)
 	}
-	return c.waitForReadIndex(ctx, barrierTimeout)
+	return l.waitForReadIndex(ctx, barrierTimeout)
 }
 
 // waitForReadIndex waits longer on a replica with very many requests. Refusing them would make their clients retry at once,
 // and open connections to the other replicas, which are as busy.
-func (c *coordinator) waitForReadIndex(ctx context.Context, timeout time.Duration) error {
+func (l *commandLog) waitForReadIndex(ctx context.Context, timeout time.Duration) error {
 	retryEndTime := time.Now().Add(2 * httpserver.GetLoadDelay())
 	ctx, cancel := context.WithDeadline(ctx, retryEndTime.Add(timeout))
 	defer cancel()
 	defer wait.YieldProcessor(ctx)
-	err := c.node.WaitForReadIndex(ctx)
+	err := l.node.WaitForReadIndex(ctx)
 	for err != nil && time.Now().Before(retryEndTime) && wait.SleepForDuration(ctx, protocol.HeartbeatInterval) {
-		err = c.node.WaitForReadIndex(ctx)
+		err = l.node.WaitForReadIndex(ctx)
 	}
 	if err != nil {
-		return fmt.Errorf("replica %d has no quorum or is catching up: %w", c.Node.ID, err)
+		return fmt.Errorf("replica %d has no quorum or is catching up: %w", l.peers.ownID, err)
 	}
 	return nil
 }
 
 // executeCommand returns the result of command, and its refusal as the error. It replicates the command and its blobs unless
 // the local state shows that it changes nothing. Any other error leaves the outcome unknown.
-func (c *coordinator) executeCommand(ctx context.Context, command *round.Command, blobs ...replica.Blob) (result round.Result, err error) {
-	if err := c.upgradeState(ctx); err != nil {
+func (l *commandLog) executeCommand(ctx context.Context, command *round.Command, blobs ...replica.Blob) (result round.Result, err error) {
+	if err := l.upgradeState(ctx); err != nil {
 		return result, err
 	}
 	var changesState bool
-	c.machine.readState(func(state *round.State) {
+	l.machine.readState(func(state *round.State) {
 		command.FormatVersion, command.Time = round.FormatVersion, identity.GetWallTime().UTC()
 		// A refusal is logged whatever has become of the key.
 		if command.LogRefusal == nil {
@@ -68,7 +78,7 @@ func (c *coordinator) executeCommand(ctx context.Context, command *round.Command
 		result, changesState = state.PreviewCommand(command)
 	})
 	if changesState {
-		if result, err = c.replicateCommand(ctx, command, blobs); err != nil {
+		if result, err = l.replicateCommand(ctx, command, blobs); err != nil {
 			return result, err
 		}
 	}
@@ -78,7 +88,7 @@ func (c *coordinator) executeCommand(ctx context.Context, command *round.Command
 	return result, nil
 }
 
-func (c *coordinator) replicateCommand(ctx context.Context, command *round.Command, blobs []replica.Blob) (result round.Result, err error) {
+func (l *commandLog) replicateCommand(ctx context.Context, command *round.Command, blobs []replica.Blob) (result round.Result, err error) {
 	content, err := json.Marshal(command)
 	if err != nil {
 		return result, fmt.Errorf("encode command: %w", err)
@@ -88,10 +98,28 @@ func (c *coordinator) replicateCommand(ctx context.Context, command *round.Comma
 		ctx, cancel = context.WithTimeout(ctx, commitTimeout)
 		defer cancel()
 	}
-	encoded, err := c.node.SubmitCommand(ctx, content, blobs...)
+	encoded, err := l.node.SubmitCommand(ctx, content, blobs...)
 	wait.YieldProcessor(ctx)
 	if err != nil {
 		return result, fmt.Errorf("replicate command: %w", err)
 	}
 	return result, json.Unmarshal(encoded, &result)
+}
+
+// probeQuorum maintains isConnected. It releases the waiting members of a replica that has lost its quorum, and starts
+// the tasks of a new leader: an election outlasts the probe interval, so a probe is pending when one ends.
+func (l *commandLog) probeQuorum(ctx context.Context) error {
+	err := l.waitForReadIndex(ctx, barrierTimeout)
+	isConnected, isLeader := err == nil, l.node.IsLeader()
+	wasConnected, wasLeader := l.isConnected.Swap(isConnected), l.wasLeader.Swap(isLeader)
+	if isConnected != wasConnected || isLeader != wasLeader {
+		l.machine.wakeWatchers()
+	}
+	return err
+}
+
+// executeRequest executes a command whose response carries no data.
+func (l *commandLog) executeRequest(call *apiCall, command *round.Command) (any, error) {
+	_, err := l.executeCommand(call.request.Context(), command)
+	return acknowledged, err
 }

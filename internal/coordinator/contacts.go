@@ -4,15 +4,18 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
+	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/statistics"
-	"sparsemerge/internal/replica"
 )
 
 const (
@@ -31,23 +34,37 @@ const (
 
 // contactTracker knows, for this replica only, the readiness in each member's recent view requests.
 type contactTracker struct {
+	machine  *machine
 	mutex    sync.Mutex
 	contacts map[contactKey]*contact
 }
 
 // contactKey includes the readiness, so that a member's other commands do not replace what its agent reports.
 type contactKey struct {
-	member    uint32
-	readiness protocol.Readiness
+	experiment string
+	member     uint32
+	readiness  protocol.Readiness
 }
 
 type contact struct {
 	requestCount int
 	lastEnd      time.Time
-	leadTime     time.Duration
+	report       contactReport
 }
 
-func (t *contactTracker) beginView(key contactKey, leadTime time.Duration) (endView func()) {
+// contactReport is what a view request states about its member.
+type contactReport struct {
+	leadTime time.Duration
+	memberNote
+}
+
+// memberNote is the part of a contactReport that only the operator's status shows.
+type memberNote struct {
+	RequiredLinkMbit float64 `json:"required_link_mbit,omitzero"`
+	IdleReason       string  `json:"idle_reason,omitzero"`
+}
+
+func (t *contactTracker) beginView(key contactKey, report contactReport) (endView func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.contacts == nil {
@@ -57,7 +74,7 @@ func (t *contactTracker) beginView(key contactKey, leadTime time.Duration) (endV
 		t.contacts[key] = new(contact)
 	}
 	entry := t.contacts[key]
-	entry.requestCount, entry.leadTime = entry.requestCount+1, leadTime
+	entry.requestCount, entry.report = entry.requestCount+1, report
 	return func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -66,32 +83,45 @@ func (t *contactTracker) beginView(key contactKey, leadTime time.Duration) (endV
 	}
 }
 
-// listMembers returns the members in contact. A client that reports no readiness may be silent for a whole cycle.
-func (t *contactTracker) listMembers(cycle time.Duration) (ready, preparing []uint32, leadTimes []time.Duration) {
+// getPeerState answers the query of routePeerState, and forgets the contacts that have expired.
+func (t *contactTracker) getPeerState(query url.Values) peerState {
+	cycles := map[string]time.Duration{}
+	t.machine.readState(func(state *round.State) {
+		for _, run := range state.ListCurrentRuns() {
+			if run.Round != nil {
+				cycles[run.Experiment] = run.Round.Uploaders.Timeout
+			}
+		}
+	})
+	state := peerState{FormatVersion: round.FormatVersion, Notes: map[uint32]memberNote{}}
+	experiment, hasNotes := query.Get(protocol.ParameterExperiment), query.Has(queryNotes)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for key, entry := range t.contacts {
 		timeout := viewGapTimeout
-		if key.readiness == protocol.ReadinessUnreported {
-			timeout += cycle
+		if key.readiness == protocol.ReadinessUnreported { // Such a client may be silent for a whole cycle.
+			timeout += cycles[key.experiment]
 		}
-		switch {
-		case entry.requestCount == 0 && time.Since(entry.lastEnd) > timeout:
+		if entry.requestCount == 0 && time.Since(entry.lastEnd) > timeout {
 			delete(t.contacts, key)
-		case key.readiness.IsReady():
-			ready, leadTimes = append(ready, key.member), append(leadTimes, entry.leadTime)
-		case key.readiness == protocol.ReadinessPreparing:
-			preparing = append(preparing, key.member)
+			continue
+		}
+		if key.experiment != experiment {
+			continue
+		}
+		if key.readiness.IsReady() {
+			state.Ready, state.LeadTimes = append(state.Ready, key.member), append(state.LeadTimes, entry.report.leadTime)
+		} else if key.readiness == protocol.ReadinessPreparing {
+			state.Preparing = append(state.Preparing, key.member)
+		}
+		if hasNotes && entry.report.memberNote != (memberNote{}) {
+			state.Notes[key.member] = entry.report.memberNote
 		}
 	}
-	return ready, preparing, leadTimes
+	return state
 }
 
-// collectReadiness returns the readiness of each member that is ready or preparing on any replica that answers.
-func (c *coordinator) collectReadiness(ctx context.Context) map[uint32]protocol.Readiness {
-	return mergeReadiness(c.queryPeers(ctx))
-}
-
+// mergeReadiness returns the readiness of each member that is ready or preparing on any replica that has answered.
 func mergeReadiness(peers []peerResponse) map[uint32]protocol.Readiness {
 	readiness := map[uint32]protocol.Readiness{}
 	for _, peer := range peers {
@@ -123,23 +153,30 @@ func summarizeLeadTimes(peers []peerResponse, memberCount int) round.LeadTimes {
 	return summary
 }
 
-func parseLeadTime(text string) (time.Duration, error) {
-	if text == "" {
-		return 0, nil
+func parseContactReport(query url.Values) (report contactReport, err error) {
+	parseNumber := func(name string, maximum float64) float64 {
+		value, parseError := strconv.ParseFloat(cmp.Or(query.Get(name), "0"), 64)
+		if isValid := value >= 0 && value <= maximum; parseError != nil || !isValid {
+			err = protocol.NewRefusal(protocol.CodeMalformed, "%s is %.40q, expected a finite number from 0 to %g", name, query.Get(name), maximum)
+		}
+		return value
 	}
-	seconds, err := strconv.ParseFloat(text, 64)
-	if isValid := seconds >= 0 && seconds <= 1e6; err != nil || !isValid {
-		return 0, protocol.NewRefusal(protocol.CodeMalformed, "%s is %.40q, expected 0 to 1000000", protocol.ParameterLeadSeconds, text)
+	report.leadTime = protocol.ConvertSeconds(parseNumber(protocol.ParameterLeadSeconds, 1e6))
+	report.RequiredLinkMbit, report.IdleReason = parseNumber(protocol.ParameterRequiredLink, math.MaxFloat32), query.Get(protocol.ParameterIdleReason)
+	if len(report.IdleReason) > protocol.MaximumIdleReasonSize || strings.ContainsFunc(report.IdleReason, unicode.IsControl) {
+		err = protocol.NewRefusal(protocol.CodeMalformed, "%s is %.40q, expected at most %d bytes without control characters",
+			protocol.ParameterIdleReason, report.IdleReason, protocol.MaximumIdleReasonSize)
 	}
-	return protocol.ConvertSeconds(seconds), nil
+	return report, err
 }
 
 // recordContact commits a member's first contact, and the return of an absent member, at once: many short rounds can pass
 // before the leader's next query. The member's next view request repairs a failure.
-func (c *coordinator) recordContact(ctx context.Context, member uint32, isReady bool) {
+func recordContact(ctx context.Context, log *commandLog, key contactKey) {
 	var commands []*round.Command
-	c.machine.readState(func(state *round.State) {
-		if run := state.GetLastRun(); isReady && run != nil && (run.Participants[member].IsAbsent || run.IsAwaitingTrainers()) {
+	log.machine.readState(func(state *round.State) {
+		member, run := key.member, state.GetCurrentRun(key.experiment)
+		if key.readiness.IsReady() && run != nil && run.IncludesMember(member) && (run.Participants[member].IsAbsent || run.IsAwaitingTrainers()) {
 			commands = append(commands, &round.Command{RecordContacts: &round.RecordContacts{Run: run.ID, Present: []uint32{member}}})
 		}
 		if !state.GetMember(member).HasConnected {
@@ -148,39 +185,34 @@ func (c *coordinator) recordContact(ctx context.Context, member uint32, isReady 
 	})
 	for _, command := range commands {
 		ctx, cancel := context.WithTimeout(ctx, presenceTimeout)
-		_, _ = c.executeCommand(ctx, command)
+		_, _ = log.executeCommand(ctx, command)
 		cancel()
 	}
 }
 
 // contactRecorder is the leader's task that replicates which members are in contact.
 type contactRecorder struct {
-	machine        *machine
-	queryPeers     func(context.Context) []peerResponse
-	executeCommand func(context.Context, *round.Command, ...replica.Blob) (round.Result, error)
+	run   *runMachine
+	log   *commandLog
+	peers *peerSet
 	// missingSince has the time of the first of the consecutive queries in which a present member was not ready.
 	missingSince map[uint32]time.Time
 	lastQuery    time.Time
 }
 
 func (r *contactRecorder) recordContacts(ctx context.Context) error {
-	var command round.RecordContacts
-	r.machine.readState(func(state *round.State) {
-		if run := state.GetLastRun(); run != nil && run.Ending == "" {
-			command.Run = run.ID
-		}
-	})
-	if command.Run.IsZero() {
+	command, isActive := round.RecordContacts{Run: r.run.id}, false
+	r.run.readRun(func(_ *round.State, run *round.Run) { isActive = run.Ending == "" })
+	if !isActive {
 		return nil
 	}
-	peers := r.queryPeers(ctx)
+	peers := r.peers.queryContacts(ctx, r.run.experiment)
 	readiness, now, previous := mergeReadiness(peers), time.Now(), r.missingSince
-	if now.Sub(r.lastQuery) > absenceDelay { // This replica was not the leader, or no run was active.
+	if now.Sub(r.lastQuery) > absenceDelay { // This replica was not the leader, or the run had finished.
 		previous = nil
 	}
 	r.missingSince, r.lastQuery = map[uint32]time.Time{}, now
-	r.machine.readState(func(state *round.State) {
-		run := state.GetLastRun()
+	r.run.readRun(func(state *round.State, run *round.Run) {
 		if run.Round != nil {
 			isChanged := func(a, b time.Duration) bool { return float64((a - b).Abs()) > leadTimeTolerance*float64(b) }
 			if times := summarizeLeadTimes(peers, len(run.Round.Roster)); isChanged(times.Median, run.LeadTimes.Median) || isChanged(times.Longest, run.LeadTimes.Longest) {
@@ -191,6 +223,7 @@ func (r *contactRecorder) recordContacts(ctx context.Context) error {
 			isReady, isAbsent := readiness[member.ID] == protocol.ReadinessReady, run.Participants[member.ID].IsAbsent
 			since, wasMissing := previous[member.ID]
 			switch {
+			case !run.IncludesMember(member.ID):
 			case isReady && (isAbsent || run.IsAwaitingTrainers()):
 				command.Present = append(command.Present, member.ID)
 			case isReady || isAbsent:
@@ -203,6 +236,6 @@ func (r *contactRecorder) recordContacts(ctx context.Context) error {
 			}
 		}
 	})
-	_, err := r.executeCommand(ctx, &round.Command{RecordContacts: &command})
+	_, err := r.log.executeCommand(ctx, &round.Command{RecordContacts: &command})
 	return err
 }

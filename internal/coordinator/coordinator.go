@@ -4,11 +4,11 @@ package coordinator
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net/http"
-	"sync"
-	"sync/atomic"
+	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,9 +18,7 @@ import (
 	"sparsemerge/internal/coordinator/manifests"
 	"sparsemerge/internal/coordinator/mergepool"
 	"sparsemerge/internal/coordinator/stores"
-	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/merging"
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/httpserver"
@@ -40,10 +38,19 @@ type Config struct {
 	Logger      *slog.Logger
 }
 
+// coordinator connects the parts of a replica. Each of them has only the parts that it uses.
 type coordinator struct {
 	Config
 	machine    *machine
 	node       *replica.Node
+	log        *commandLog
+	peers      *peerSet
+	keys       *keyring
+	versions   *versionSource
+	refusals   *refusalLog
+	admissions *admissionService
+	results    *resultService
+	runs       *runSupervisor
 	pool       *mergepool.Pool
 	worker     *merging.Worker
 	caches     *cacheOrigin
@@ -51,23 +58,11 @@ type coordinator struct {
 	intake     *store.Intake
 	stores     *stores.Supervisor
 	payloads   *payloadReader
-	peerClient *http.Client
 
 	requestDurations *prometheus.HistogramVec
-
-	// isConnected is true while the latest linearizable read barrier of probeQuorum succeeded.
-	isConnected atomic.Bool
-	// wasLeader is the role at that time.
-	wasLeader  atomic.Bool
-	members    memberTracker
-	contacts   contactTracker
-	counts     refusalCounts
-	weights    weightsCache
-	leases     blobLeases
-	stagedPins stagedPins
-	manifests  *manifests.Store
-	// signingKeys holds the private keys in signingKeyDirectory, by public key.
-	signingKeys sync.Map
+	members          memberTracker
+	leases           blobLeases
+	stagedPins       stagedPins
 }
 
 // RunService serves one replica until ctx ends or the replica fails.
@@ -86,7 +81,11 @@ func RunService(ctx context.Context, settings Config) error {
 		return httpserver.ServeNode(serving, c.Node.Listen, c.Credentials, c.newHandler(), c.Logger)
 	})
 	group.Go(func() error { c.store.RunTasks(serving); return nil })
-	c.startTasks(serving, group)
+	group.Go(func() error {
+		runTasks(serving, c.log, c.Logger, c.listTasks())
+		c.runs.tasks.Wait()
+		return nil
+	})
 
 	select {
 	case <-serving.Done():
@@ -107,29 +106,38 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 	}
 	c = &coordinator{
 		Config: settings, machine: newMachine(settings.Credentials.CommitRevocations), requestDurations: newRequestDurations(),
-		peerClient: settings.newHTTPClient(identity.RoleCoordinator),
 	}
+	c.peers = &peerSet{ownID: c.Node.ID, client: c.newHTTPClient(identity.RoleCoordinator), contacts: &contactTracker{machine: c.machine}}
 	c.node, err = replica.OpenNode(replica.Config{
 		ID: c.Node.ID, Peers: c.Node.Coordinators, Join: c.Node.Join, ClusterID: c.Credentials.AuthorityDigest.String(),
 		DataDirectory: c.Node.DataDirectory, RuntimeDirectory: c.Node.RuntimeDirectory,
-		Client: c.peerClient, StateMachine: c.machine, CanRetire: c.machine.canRetire, Logger: c.Logger,
-		IsReplica: c.isReplica, CountConfirmations: c.Credentials.CountConfirmations, HealthPath: protocol.RouteHealth.FormatPath(),
+		Client: c.peers.client, StateMachine: c.machine, CanRetire: c.machine.canRetire, Logger: c.Logger,
+		IsReplica:          func(connection *tls.ConnectionState, id uint64) bool { return isReplica(c.Credentials, connection, id) },
+		CountConfirmations: c.Credentials.CountConfirmations, HealthPath: protocol.RouteHealth.FormatPath(),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open replica %d: %w", c.Node.ID, err)
 	}
-	if c.manifests, err = manifests.NewStore(c.node, c.node.GetStore().GetSize); err != nil {
+	c.peers.node = c.node
+	c.log = &commandLog{machine: c.machine, node: c.node, peers: c.peers}
+	c.keys = &keyring{credentials: c.Credentials, directory: filepath.Join(c.Node.DataDirectory, signingKeyDirectory), machine: c.machine, peers: c.peers}
+	c.versions, c.refusals = &versionSource{machine: c.machine, node: c.node}, &refusalLog{log: c.log}
+	c.admissions = &admissionService{machine: c.machine, log: c.log, keys: c.keys, versions: c.versions, refusals: c.refusals}
+	c.results = &resultService{machine: c.machine, log: c.log, peers: c.peers}
+	if c.versions.manifests, err = manifests.NewStore(c.node, c.node.GetStore().GetSize); err != nil {
 		return nil, err
 	}
-	c.weights.source = c
 	if err := c.openStore(); err != nil {
 		return nil, err
 	}
-	c.loadSigningKeys()
+	c.keys.loadSigningKeys(c.Logger)
 	c.pool = mergepool.NewPool(mergepool.PoolConfig{
 		Client: c.newHTTPClient(identity.RoleAggregator), SelfAddress: c.Node.Address, Logger: c.Logger,
 		ReadPayload: c.payloads.readPayload, ProbeAggregator: c.probeAggregator, Worker: c.worker, IsLeader: c.node.IsLeader,
 	})
+	c.runs = &runSupervisor{
+		log: c.log, peers: c.peers, keys: c.keys, versions: c.versions, pool: c.pool, logger: c.Logger, services: map[protocol.RunID]*runService{},
+	}
 	c.caches, err = newCacheOrigin(c)
 	return c, err
 }
@@ -151,9 +159,4 @@ func (c *coordinator) openStore() (err error) {
 	c.payloads.local, c.intake = c.store, store.NewIntake(c.store)
 	c.stores = c.newStoreSupervisor()
 	return err
-}
-
-// getPartitioning returns the partitioning for parameterCount.
-func (c *coordinator) getPartitioning(parameterCount int) (*codec.Partitioning, error) {
-	return c.worker.GetPartitioning(shard.Assignment{ParameterCount: parameterCount})
 }

@@ -82,16 +82,14 @@ func (d *derivedBlobs) releaseBlobs() {
 // versionFollower is the task that applies each published version to the weights cache, and derives the blobs that are due.
 type versionFollower struct {
 	weights     *weightsCache
-	machine     *machine
-	node        *replica.Node
+	run         *runMachine
+	log         *commandLog
 	logger      *slog.Logger
-	isConnected func() bool
-	execute     func(ctx context.Context, command *round.Command, blobs ...replica.Blob) (round.Result, error)
 	derivations []*derivation
 }
 
-func (c *coordinator) newVersionFollower() *versionFollower {
-	f := &versionFollower{weights: &c.weights, machine: c.machine, node: c.node, logger: c.Logger, isConnected: c.isConnected.Load, execute: c.executeCommand}
+func newVersionFollower(run *runMachine, log *commandLog, weights *weightsCache, logger *slog.Logger) *versionFollower {
+	f := &versionFollower{weights: weights, run: run, log: log, logger: logger}
 	f.derivations = []*derivation{
 		{name: "keyframe", isDue: (*round.Run).IsKeyframeDue, build: f.buildKeyframe},
 		{name: "checkpoint", isDue: (*round.Run).IsCheckpointDue, build: buildCheckpoint},
@@ -108,36 +106,30 @@ func (f *versionFollower) getInterval() time.Duration {
 }
 
 func (f *versionFollower) followVersions(ctx context.Context) error {
-	var run protocol.RunID
 	var parameterCount int
 	var version uint32
 	var due []*derivation
-	f.machine.readState(func(state *round.State) {
-		last := state.GetLastRun()
-		if last != nil && last.Ending != protocol.RunRestored {
-			run, parameterCount, version = last.ID, last.ParameterCount, last.GetVersion()
-		}
+	f.run.readRun(func(state *round.State, run *round.Run) {
+		parameterCount, version = run.ParameterCount, run.GetVersion()
 		for _, kind := range f.derivations {
 			if kind.built != nil && !f.isProposable(state, kind.built) {
 				kind.built.releaseBlobs()
 				kind.built = nil
 			}
-			if kind.built == nil && !run.IsZero() && kind.isDue(last) {
+			if kind.built == nil && kind.isDue(run) {
 				due = append(due, kind)
 			}
 		}
 	})
 	// A replica that is not connected may be replaying its log, and would rebuild versions that have long been superseded.
-	if run.IsZero() {
-		f.weights.discardWeights()
-	} else if f.isConnected() {
-		if err := f.advanceWeights(ctx, run, parameterCount, version, due); err != nil {
+	if parameterCount > 0 && f.log.isConnected.Load() {
+		if err := f.advanceWeights(ctx, parameterCount, version, due); err != nil {
 			return err
 		}
 	}
 	for _, kind := range f.derivations {
-		if built := kind.built; built != nil && f.node.IsLeader() && time.Now().After(built.proposeAt) {
-			if _, err := f.execute(ctx, new(built.command), built.listBlobs()...); err != nil {
+		if built := kind.built; built != nil && f.log.node.IsLeader() && time.Now().After(built.proposeAt) {
+			if _, err := f.log.executeCommand(ctx, new(built.command), built.listBlobs()...); err != nil {
 				return err
 			}
 			for _, blob := range built.references {
@@ -148,20 +140,29 @@ func (f *versionFollower) followVersions(ctx context.Context) error {
 	return nil
 }
 
+// releaseBlobs ends the pins of the blobs that were not committed. No step may follow.
+func (f *versionFollower) releaseBlobs() {
+	for _, kind := range f.derivations {
+		if kind.built != nil {
+			kind.built.releaseBlobs()
+		}
+	}
+}
+
 // isProposable is false for a damaged blob too, which is built again because no peer need have it.
 func (f *versionFollower) isProposable(state *round.State, built *derivedBlobs) bool {
 	_, changesState := state.PreviewCommand(&built.command)
-	return changesState && !slices.ContainsFunc(built.listBlobs(), func(blob replica.Blob) bool { return !f.node.GetStore().HasBlob(blob.Digest) })
+	return changesState && !slices.ContainsFunc(built.listBlobs(), func(blob replica.Blob) bool { return !f.log.node.GetStore().HasBlob(blob.Digest) })
 }
 
 // advanceWeights brings the cache to version, and builds the blobs that are due.
-func (f *versionFollower) advanceWeights(ctx context.Context, run protocol.RunID, parameterCount int, version uint32, due []*derivation) error {
+func (f *versionFollower) advanceWeights(ctx context.Context, parameterCount int, version uint32, due []*derivation) error {
 	var start time.Time
 	var buildErrors []error
-	err := f.weights.readVersion(ctx, run, parameterCount, version, func(held *model.Model) error {
+	err := f.weights.readVersion(ctx, f.run.id, parameterCount, version, func(held *model.Model) error {
 		start = time.Now()
 		for _, kind := range due {
-			kind.built = &derivedBlobs{node: f.node}
+			kind.built = &derivedBlobs{node: f.log.node}
 			buildErrors = append(buildErrors, kind.build(ctx, kind.built, held))
 		}
 		return nil
@@ -192,7 +193,7 @@ func buildCompressedCheckpoint(_ context.Context, built *derivedBlobs, version *
 
 func (f *versionFollower) buildKeyframe(ctx context.Context, built *derivedBlobs, version *model.Model) error {
 	var keyframes []protocol.PreviewStep
-	if err := f.machine.readRun(version.Run, func(run *round.Run) error { keyframes = run.ListKeyframes(); return nil }); err != nil {
+	if err := f.log.machine.readRun(version.Run, func(run *round.Run) error { keyframes = run.ListKeyframes(); return nil }); err != nil {
 		return err
 	}
 	built.command.AddKeyframe = &round.AddKeyframe{Run: version.Run, Steps: make([]protocol.PreviewStep, 0, 1+len(keyframeSpans))}
@@ -218,7 +219,7 @@ func (f *versionFollower) addStep(ctx context.Context, built *derivedBlobs, vers
 		if baseManifest, _, err = f.weights.source.GetManifest(ctx, version.Run, keyframe.Version); err != nil {
 			return err
 		}
-		if base, err = f.node.OpenBlob(ctx, keyframe.Blob.Digest); err != nil {
+		if base, err = f.log.node.OpenBlob(ctx, keyframe.Blob.Digest); err != nil {
 			return nil //nolint:nilerr // If every replica has lost the keyframe, members take the other steps.
 		}
 		defer base.Close()

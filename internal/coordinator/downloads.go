@@ -3,13 +3,11 @@ package coordinator
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"io"
 	"net/http"
 	"net/url"
 	"time"
 
-	"sparsemerge/internal/coordinator/manifests"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
@@ -17,25 +15,18 @@ import (
 	"sparsemerge/internal/platform/wait"
 )
 
-const (
-	// excerptTimeout keeps a slow disk from delaying views.
-	excerptTimeout = 50 * time.Millisecond
-	// After a barrier longer than slowBarrierTime, a view has no excerpt. A member cannot tell that a view is late, but it
-	// leaves a replica whose manifests are.
-	slowBarrierTime = 250 * time.Millisecond
-)
-
-// refuseRestoredRun refuses a member's request whose path names a restored run. The backup may predate versions and
-// receipts that the member has seen.
-func (c *coordinator) refuseRestoredRun(call *apiCall) (refusal error) {
-	if id, err := call.parseRun(); err == nil { // The route's handler refuses a malformed or unknown id.
-		c.machine.readState(func(state *round.State) {
-			if run, err := state.FindRun(id); err == nil && run.Ending == protocol.RunRestored {
-				refusal = protocol.NewRefusal(protocol.CodeNotFound, "run %s ended when the cluster was restored from a backup", id)
-			}
-		})
+// checkRunAccess refuses a member's request whose path names a run that does not include it, or a restored run.
+// The backup may predate versions and receipts that the member has seen.
+func checkRunAccess(state *round.State, call *apiCall) error {
+	id, _ := call.parseRun()
+	switch run, err := state.FindRun(id); {
+	case err != nil: // The route's handler refuses a malformed or unknown id.
+	case run.Ending == protocol.RunRestored:
+		return protocol.NewRefusal(protocol.CodeNotFound, "run %s ended when the cluster was restored from a backup", id)
+	case !run.IncludesMember(call.member):
+		return protocol.NewRefusal(protocol.CodeForbidden, "run %s does not include member %d", id, call.member)
 	}
-	return refusal
+	return nil
 }
 
 // readRequestedVersion passes the run and the published version in the path to visit.
@@ -104,7 +95,7 @@ func (c *coordinator) handleManifest(call *apiCall) (any, error) {
 	}); err != nil {
 		return nil, err
 	}
-	stored, err := c.readManifest(call.request.Context(), id, version)
+	stored, err := c.versions.readManifest(call.request.Context(), id, version)
 	if err != nil {
 		return nil, err
 	}
@@ -112,31 +103,7 @@ func (c *coordinator) handleManifest(call *apiCall) (any, error) {
 		serveContent(call, stored.Digest, bytes.NewReader(stored.Content))
 		return nil, nil
 	}
-	return c.signExcerpt(stored, call.member)
-}
-
-func (c *coordinator) signExcerpt(stored manifests.Stored, member uint32) (protocol.ExcerptResponse, error) {
-	signed, err := signMessage(c, protocol.NewManifestExcerpt(stored.Manifest, stored.Digest, member))
-	return protocol.ExcerptResponse{Excerpt: &signed}, err
-}
-
-// encodeNewestExcerpt returns View.Excerpt, or nil if no round has just opened, or it would delay the view.
-func (c *coordinator) encodeNewestExcerpt(call *apiCall, view protocol.View) []byte {
-	if call.member == 0 || !view.RoundOpen || view.Version == 0 || call.barrierTime > slowBarrierTime {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(call.request.Context(), excerptTimeout)
-	defer cancel()
-	stored, err := c.readManifest(ctx, view.Run, view.Version)
-	if err != nil || !stored.Manifest.HasDelta() {
-		return nil
-	}
-	response, err := c.signExcerpt(stored, call.member)
-	if err != nil {
-		return nil
-	}
-	content, _ := json.Marshal(response) // The member requests a missing excerpt.
-	return content
+	return c.keys.signExcerpt(stored, call.member)
 }
 
 func (c *coordinator) handleDelta(call *apiCall) (any, error) {

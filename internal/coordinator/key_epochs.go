@@ -29,7 +29,7 @@ func (c *coordinator) handleKeyEpochs(*apiCall) (any, error) {
 }
 
 func (c *coordinator) handleSigningKeyState(*apiCall) (any, error) {
-	response := protocol.SigningKeyState{Coordinators: c.listCoordinators()}
+	response := protocol.SigningKeyState{Coordinators: c.peers.listCoordinators()}
 	c.machine.readState(func(state *round.State) {
 		response.Epoch, response.Key, response.LastManifests = state.GetKeyEpoch().Number, state.GetKeyEpoch().Key, state.ListLastManifests()
 		response.IsRotationDue, response.Revocations = state.IsKeyRotationDue, maps.Clone(state.Revocations)

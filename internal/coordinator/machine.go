@@ -4,11 +4,12 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"sparsemerge/internal/coordinator/legacy"
-	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
@@ -21,29 +22,23 @@ type machine struct {
 	state *round.State
 	// earlierState holds the state until the log has a command of round.FormatVersion. state is empty meanwhile.
 	earlierState *legacy.State
-	clock        roundClock
+	// runs has the current runs of state.
+	runs map[protocol.RunID]*runMachine
 	// keyRevision is a random text that changes whenever a member's key may have become invalid. It is empty until then.
 	keyRevision string
 	// progress notifies when any member's view, the result of a deferred update, or the time of the next tick may have changed.
-	progress    wait.Broadcaster
-	progressKey progressKey
-	// admissions signals that an update was saved, enrolments that a member enrolled, and evaluations that one reported.
-	admissions, enrolments, evaluations chan struct{}
-	addRevocations                      func(protocol.Revocations)
+	progress wait.Broadcaster
+	// evaluations signals that a member has reported one.
+	evaluations    chan struct{}
+	addRevocations func(protocol.Revocations)
 	// unlistedBlobs is used only by the goroutine that applies commands.
 	unlistedBlobs []digest.Digest
-}
-
-type progressKey struct {
-	viewTag         string
-	hasSavedUpdates bool
-	nextExpiry      time.Duration
 }
 
 func newMachine(addRevocations func(protocol.Revocations)) *machine {
 	return &machine{
 		state: round.NewState(), earlierState: legacy.NewState(),
-		admissions: make(chan struct{}, 1), enrolments: make(chan struct{}, 1), evaluations: make(chan struct{}, 1),
+		runs: map[protocol.RunID]*runMachine{}, evaluations: make(chan struct{}, 1),
 		addRevocations: addRevocations,
 	}
 }
@@ -71,16 +66,18 @@ func (m *machine) ApplyCommand(content []byte) []byte {
 		m.addRevocations(m.state.Revocations)
 	}
 	m.observeChange(command.ChangeMember != nil || command.Invite != nil || command.Withdraw != nil || command.UpdateRun != nil || command.RevokeCertificates != nil ||
-		(command.RecordContacts != nil && len(command.RecordContacts.Absent) > 0))
-	m.mutex.Unlock()
+		command.AddKeyEpoch != nil || (command.RecordContacts != nil && len(command.RecordContacts.Absent) > 0))
 	switch {
-	case command.Save != nil:
-		sendSignal(m.admissions)
+	case command.Save != nil && m.runs[command.Save.Run] != nil:
+		sendSignal(m.runs[command.Save.Run].admissions)
 	case command.Enrol != nil:
-		sendSignal(m.enrolments)
+		for _, run := range m.runs {
+			sendSignal(run.enrolments)
+		}
 	case command.Evaluate != nil:
 		sendSignal(m.evaluations)
 	}
+	m.mutex.Unlock()
 	return encodeResult(result)
 }
 
@@ -134,15 +131,19 @@ func (m *machine) RestoreSnapshot(content []byte) error {
 	return nil
 }
 
-func (m *machine) observeChange(membersChanged bool) {
-	run := m.state.GetLastRun()
-	m.clock.observeRound(run, time.Now())
-	key := progressKey{viewTag: m.state.ComputeViewTag()}
-	if run != nil && run.Round != nil {
-		key.hasSavedUpdates, key.nextExpiry = len(run.Round.Saved) > 0, policy.GetNextEvent(run)
+// observeChange requires m.mutex. changesViews notifies the watchers also if no run has progressed.
+func (m *machine) observeChange(changesViews bool) {
+	current := m.state.ListCurrentRuns()
+	for _, run := range current {
+		if m.runs[run.ID] == nil {
+			m.runs[run.ID] = newRunMachine(m, run)
+		}
+		changesViews = m.runs[run.ID].observeRun(run) || changesViews
 	}
-	if membersChanged || key != m.progressKey {
-		m.progressKey = key
+	maps.DeleteFunc(m.runs, func(id protocol.RunID, _ *runMachine) bool {
+		return !slices.ContainsFunc(current, func(run *round.Run) bool { return run.ID == id })
+	})
+	if changesViews {
 		m.progress.NotifySubscribers()
 	}
 }
@@ -167,9 +168,13 @@ func (m *machine) readState(visit func(state *round.State)) {
 	visit(m.state)
 }
 
-// readWithClock also passes the time that has elapsed in the open round, or since the closed round closed.
-func (m *machine) readWithClock(visit func(state *round.State, elapsed time.Duration)) {
-	m.readState(func(state *round.State) { visit(state, m.clock.getElapsedTime()) })
+// getElapsedTime returns the time that has passed in the open round of run, or since its closed round closed.
+// It requires m.mutex.
+func (m *machine) getElapsedTime(run *round.Run) time.Duration {
+	if current := m.runs[run.ID]; current != nil {
+		return current.clock.getElapsedTime()
+	}
+	return 0
 }
 
 // readRun passes the run with the given id to visit.

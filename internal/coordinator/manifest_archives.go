@@ -3,25 +3,10 @@ package coordinator
 import (
 	"context"
 
-	"sparsemerge/internal/coordinator/manifests"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
-	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/replica"
 )
-
-func (c *coordinator) readManifest(ctx context.Context, id protocol.RunID, version uint32) (manifests.Stored, error) {
-	var blob round.ManifestBlob
-	if err := c.machine.readRun(id, func(run *round.Run) (err error) {
-		if err = run.CheckPublished(version); err == nil {
-			blob = run.FindManifestBlob(version)
-		}
-		return err
-	}); err != nil {
-		return manifests.Stored{}, err
-	}
-	return c.manifests.ReadManifest(ctx, blob, version)
-}
 
 // archiveManifests commits every archive that is due. An upgraded or restored run can have many.
 func (c *coordinator) archiveManifests(ctx context.Context) (err error) {
@@ -30,7 +15,7 @@ func (c *coordinator) archiveManifests(ctx context.Context) (err error) {
 		var names []digest.Digest
 		c.machine.readState(func(state *round.State) {
 			for _, run := range state.Runs {
-				if names = c.manifests.SelectDueManifests(run); names != nil {
+				if names = c.versions.manifests.SelectDueManifests(run); names != nil {
 					command.Run, command.FirstVersion = run.ID, run.GetArchivedManifestCount()
 					return
 				}
@@ -40,14 +25,14 @@ func (c *coordinator) archiveManifests(ctx context.Context) (err error) {
 			return nil
 		}
 		var content []byte
-		if command.ManifestBlob, content, err = c.manifests.BuildArchive(ctx, command.FirstVersion, names); err != nil {
+		if command.ManifestBlob, content, err = c.versions.manifests.BuildArchive(ctx, command.FirstVersion, names); err != nil {
 			return err
 		}
 		var blobs []replica.Blob
 		if command.IsArchive() {
 			blobs = append(blobs, replica.Blob{Digest: command.Digest, Content: content})
 		}
-		_, err = c.executeCommand(ctx, &round.Command{ArchiveManifests: &command}, blobs...)
+		_, err = c.log.executeCommand(ctx, &round.Command{ArchiveManifests: &command}, blobs...)
 	}
 	return err
 }

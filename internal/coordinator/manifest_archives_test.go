@@ -31,7 +31,7 @@ func TestArchivedManifestsGiveTheSameReceiptsAndEvidence(t *testing.T) {
 			return false
 		}
 		state, err := round.ParseState(backup.State)
-		return err == nil && state.GetLastRun().FindManifestBlob(1).IsArchive()
+		return err == nil && state.GetCurrentRun("").FindManifestBlob(1).IsArchive()
 	}, time.Minute, 100*time.Millisecond)
 	for _, node := range f.cluster.Coordinators {
 		node.KillProcess()

@@ -1,9 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
-	"math"
-	"strconv"
 	"sync"
 	"time"
 
@@ -24,8 +21,6 @@ type memberTracker struct {
 type memberActivity struct {
 	lastContact  time.Time
 	requestCount int
-	// requiredLinkMbit is from the last view request of the member's agent.
-	requiredLinkMbit float64
 }
 
 func (t *memberTracker) beginRequest(member uint32) (release func(), err error) {
@@ -51,31 +46,17 @@ func (t *memberTracker) beginRequest(member uint32) (release func(), err error) 
 	}, nil
 }
 
-// recordRequiredLink takes the value of protocol.ParameterRequiredLink during a request of member.
-func (t *memberTracker) recordRequiredLink(member uint32, text string) error {
-	mbit, err := strconv.ParseFloat(cmp.Or(text, "0"), 64)
-	if isValid := mbit >= 0 && mbit <= math.MaxFloat32; err != nil || !isValid {
-		return protocol.NewRefusal(protocol.CodeMalformed, "%s is %.40q, expected a finite number of at least 0", protocol.ParameterRequiredLink, text)
-	}
+// getContactSeconds returns the time since each member's last request.
+func (t *memberTracker) getContactSeconds() map[uint32]float64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.activity[member].requiredLinkMbit = mbit
-	return nil
-}
-
-func (t *memberTracker) getActivity() (seconds, requiredLinks map[uint32]float64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	seconds, requiredLinks = make(map[uint32]float64, len(t.activity)), map[uint32]float64{}
+	seconds := make(map[uint32]float64, len(t.activity))
 	for member, activity := range t.activity {
 		if seconds[member] = 0; activity.requestCount == 0 {
 			seconds[member] = time.Since(activity.lastContact).Seconds()
 		}
-		if activity.requiredLinkMbit > 0 {
-			requiredLinks[member] = activity.requiredLinkMbit
-		}
 	}
-	return seconds, requiredLinks
+	return seconds
 }
 
 // findMember returns the member that holds the key of the connection.
@@ -101,19 +82,13 @@ func (c *coordinator) authenticateMember(call *apiCall) (err error) {
 	return err
 }
 
-// executeRequest executes a command whose response carries no data.
-func (c *coordinator) executeRequest(call *apiCall, command *round.Command) (any, error) {
-	_, err := c.executeCommand(call.request.Context(), command)
-	return acknowledged, err
-}
-
 func (c *coordinator) handleEnrol(call *apiCall) (any, error) {
 	var request protocol.EnrolmentRequest
 	if err := call.readJSON(&request); err != nil {
 		return nil, err
 	}
 	enrol := &round.Enrol{TokenDigest: digest.ComputeSHA256([]byte(request.Token)), PublicKey: call.peer.MemberKey}
-	result, err := c.executeCommand(call.request.Context(), &round.Command{Enrol: enrol})
+	result, err := c.log.executeCommand(call.request.Context(), &round.Command{Enrol: enrol})
 	return result.Enrolment, err
 }
 
@@ -126,7 +101,7 @@ func (c *coordinator) handleRotateKey(call *apiCall) (any, error) {
 		return nil, err
 	}
 	ctx := call.request.Context()
-	if _, err := c.executeCommand(ctx, &round.Command{RotateKey: &round.RotateKey{OldKey: call.peer.MemberKey, NewKey: rotation.NewKey}}); err != nil {
+	if _, err := c.log.executeCommand(ctx, &round.Command{RotateKey: &round.RotateKey{OldKey: call.peer.MemberKey, NewKey: rotation.NewKey}}); err != nil {
 		return nil, err
 	}
 	return acknowledged, nil
@@ -140,7 +115,7 @@ func (c *coordinator) handleEvaluation(call *apiCall) (_ any, err error) {
 	if err := evaluate.Evaluation.ValidateFields(); err != nil {
 		return nil, err
 	}
-	return c.executeRequest(call, &round.Command{Evaluate: evaluate})
+	return c.log.executeRequest(call, &round.Command{Evaluate: evaluate})
 }
 
 func (c *coordinator) handleStateLoss(call *apiCall) (_ any, err error) {
@@ -148,7 +123,7 @@ func (c *coordinator) handleStateLoss(call *apiCall) (_ any, err error) {
 	if report.Run, err = call.readRunRequest(&report.Loss); err != nil {
 		return nil, err
 	}
-	return c.executeRequest(call, &round.Command{LogStateLoss: report})
+	return c.log.executeRequest(call, &round.Command{LogStateLoss: report})
 }
 
 func (c *coordinator) handleWithdraw(call *apiCall) (any, error) {
@@ -157,7 +132,7 @@ func (c *coordinator) handleWithdraw(call *apiCall) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.executeRequest(call, &round.Command{Withdraw: &round.Withdraw{
+	return c.log.executeRequest(call, &round.Command{Withdraw: &round.Withdraw{
 		Run: run, Member: call.member, Reason: withdrawal.Reason, IsDecline: withdrawal.IsTemporary, IsAway: withdrawal.IsTemporary && withdrawal.IsAway,
 	}})
 }
@@ -167,5 +142,5 @@ func (c *coordinator) handleRejoin(call *apiCall) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.executeRequest(call, &round.Command{Withdraw: &round.Withdraw{Run: run, Member: call.member, IsRejoin: true}})
+	return c.log.executeRequest(call, &round.Command{Withdraw: &round.Withdraw{Run: run, Member: call.member, IsRejoin: true}})
 }

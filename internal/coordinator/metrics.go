@@ -22,8 +22,10 @@ func serveHandler(inner http.Handler) handler {
 // newMetricsHandler serves this replica's view, which needs no quorum.
 func (c *coordinator) newMetricsHandler() handler {
 	return serveHandler(monitoring.NewHandler(c.Credentials, c.requestDurations, monitoring.NewCoordinatorCollector(func() monitoring.CoordinatorSnapshot {
-		snapshot := monitoring.CoordinatorSnapshot{Report: c.getReport(), HasQuorum: c.isConnected.Load(), StoreAvailability: map[string]bool{}}
-		c.machine.readWithClock(func(state *round.State, elapsed time.Duration) { snapshot.Status = state.GetStatus(elapsed) })
+		snapshot := monitoring.CoordinatorSnapshot{Report: c.getReport(), HasQuorum: c.log.isConnected.Load(), StoreAvailability: map[string]bool{}}
+		c.machine.readState(func(state *round.State) {
+			snapshot.Status = state.GetStatus(state.GetCurrentRun(""), c.machine.getElapsedTime)
+		})
 		_, snapshot.BlobBytes = c.node.GetStore().GetUsage()
 		snapshot.BlobBytes += c.store.GetReport().ByteCount
 		for _, listed := range c.stores.GetDirectory().Stores {

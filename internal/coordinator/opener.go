@@ -11,20 +11,18 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
-	"sparsemerge/internal/replica"
 )
 
 const preparationPollInterval = 100 * time.Millisecond
 
 // roundOpener is the leader's task that opens a round when no publication has: round 1, and the next after a pause.
 type roundOpener struct {
-	machine          *machine
-	collectReadiness func(context.Context) map[uint32]protocol.Readiness
-	executeCommand   func(context.Context, *round.Command, ...replica.Blob) (round.Result, error)
-	// preparingRun could have opened round 1 since preparationStart, and waits for its members; otherwise it is zero.
-	preparingRun     protocol.RunID
+	run   *runMachine
+	log   *commandLog
+	peers *peerSet
+	// preparationStart is since when round 1 could have opened and waits for its members, or zero.
 	preparationStart time.Time
-	// quorumReadyTime is when a quorum of that run's members was first ready, or zero.
+	// quorumReadyTime is when a quorum of the members was first ready, or zero.
 	quorumReadyTime time.Time
 }
 
@@ -35,14 +33,12 @@ func planOpening(state *round.State, run *round.Run, sinceClose time.Duration) r
 }
 
 // addNextRound makes command open the round that follows its version. It returns the time since the close.
-func (c *coordinator) addNextRound(command *round.Publish) (sinceClose time.Duration) {
-	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) {
-		sinceClose = elapsed
-		run := state.GetLastRun()
-		if run.ID != command.Run || run.GetVersion() >= command.Round {
+func addNextRound(machine *runMachine, command *round.Publish) (sinceClose time.Duration) {
+	machine.readRun(func(state *round.State, run *round.Run) {
+		if sinceClose = machine.clock.getElapsedTime(); run.GetVersion() >= command.Round {
 			return // Another leader has published the version.
 		}
-		command.TrainedTime = policy.ComputeTrainedTime(run, c.machine.clock.closeTime)
+		command.TrainedTime = policy.ComputeTrainedTime(run, machine.clock.closeTime)
 		command.Correction = policy.PlanCorrection(run)
 		command.Opening = planOpening(state, run.SimulatePublication(command), sinceClose)
 	})
@@ -50,7 +46,7 @@ func (c *coordinator) addNextRound(command *round.Publish) (sinceClose time.Dura
 }
 
 func (o *roundOpener) getInterval() time.Duration {
-	if o.preparingRun.IsZero() {
+	if o.preparationStart.IsZero() {
 		return time.Second
 	}
 	return preparationPollInterval
@@ -58,34 +54,33 @@ func (o *roundOpener) getInterval() time.Duration {
 
 func (o *roundOpener) openRound(ctx context.Context) error {
 	var opening *round.OpenRound
-	o.machine.readState(func(state *round.State) {
-		if run := state.GetLastRun(); run != nil && run.Round == nil {
+	o.run.readRun(func(state *round.State, run *round.Run) {
+		if run.Round == nil {
 			if planned := planOpening(state, run, 0); planned.Next != nil {
 				opening = &round.OpenRound{Run: run.ID, Round: run.GetVersion() + 1, Opening: planned}
 			}
 		}
 	})
 	if opening != nil && opening.Round == 1 {
-		if o.preparingRun != opening.Run {
-			o.preparingRun, o.preparationStart, o.quorumReadyTime = opening.Run, time.Now(), time.Time{}
+		if o.preparationStart.IsZero() {
+			o.preparationStart, o.quorumReadyTime = time.Now(), time.Time{}
 		}
 		if o.shouldAwaitPreparation(ctx, opening.Next) {
 			return nil
 		}
 	}
-	if o.preparingRun = (protocol.RunID{}); opening == nil {
+	if o.preparationStart = (time.Time{}); opening == nil {
 		return nil
 	}
-	_, err := o.executeCommand(ctx, &round.Command{OpenRound: opening})
+	_, err := o.log.executeCommand(ctx, &round.Command{OpenRound: opening})
 	return err
 }
 
 // shouldAwaitPreparation reports whether round 1 waits for the members that are preparing now.
 // It sets first.AwaitsTrainers.
 func (o *roundOpener) shouldAwaitPreparation(ctx context.Context, first *round.Round) (shouldWait bool) {
-	readiness := o.collectReadiness(ctx)
-	o.machine.readState(func(state *round.State) {
-		run := state.GetLastRun()
+	readiness := mergeReadiness(o.peers.queryContacts(ctx, o.run.experiment))
+	o.run.readRun(func(_ *round.State, run *round.Run) {
 		roster, counts := first.Roster, map[protocol.Readiness]int{}
 		for member := range roster {
 			counts[readiness[member]]++

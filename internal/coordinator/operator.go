@@ -16,7 +16,7 @@ func (c *coordinator) executeOperatorCommand(call *apiCall, command *round.Comma
 		return nil, err
 	}
 	command.IdempotencyKey = call.request.Header.Get(protocol.HeaderIdempotencyKey)
-	_, err = c.executeCommand(call.request.Context(), command, blobs...)
+	_, err = c.log.executeCommand(call.request.Context(), command, blobs...)
 	if err == nil { // Otherwise the operator may repeat the command.
 		for _, staged := range blobs {
 			c.stagedPins.releasePin(staged.Digest)

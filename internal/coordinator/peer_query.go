@@ -6,16 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/replica"
 )
 
 const (
-	routePeerState        protocol.Route = "GET /v1/peer-state"        // peerState; between coordinators only
+	routePeerState        protocol.Route = "GET /v1/peer-state"        // ?experiment=&notes -> peerState; between coordinators only
 	routeUnreachablePeers protocol.Route = "GET /v1/unreachable-peers" // replica ids; between coordinators only
+	queryNotes                           = "notes"
 	peerQueryTimeout                     = time.Second
 )
 
@@ -24,11 +27,13 @@ var errEarlierRelease = errors.New("it runs an earlier release")
 // peerState is the unreplicated state of one replica on which the leader's proposals depend.
 type peerState struct {
 	FormatVersion int `json:"format_version"`
-	// Ready and Preparing list the members that are in contact with the replica.
+	// Ready and Preparing list the members that are in contact with the replica, for one experiment or for production.
 	Ready     []uint32 `json:"ready"`
 	Preparing []uint32 `json:"preparing"`
 	// LeadTimes has the lead time of each element of Ready.
 	LeadTimes []time.Duration `json:"lead_times"`
+	// Notes is sent only for queryNotes.
+	Notes map[uint32]memberNote `json:"notes,omitempty"`
 }
 
 // peerResponse is one replica's peerState, or the reason for its absence.
@@ -38,31 +43,44 @@ type peerResponse struct {
 	err error
 }
 
-func (c *coordinator) getPeerState() peerState {
-	var cycle time.Duration
-	c.machine.readState(func(state *round.State) {
-		run := state.GetLastRun()
-		if run != nil && run.Round != nil {
-			cycle = run.Round.Uploaders.Timeout
-		}
-	})
-	ready, preparing, leadTimes := c.contacts.listMembers(cycle)
-	return peerState{FormatVersion: round.FormatVersion, Ready: ready, Preparing: preparing, LeadTimes: leadTimes}
+// peerSet queries the replicas of the cluster.
+type peerSet struct {
+	ownID    uint64
+	node     *replica.Node
+	client   *http.Client
+	contacts *contactTracker
+}
+
+func (p *peerSet) listCoordinators() []string {
+	var addresses []string
+	for _, voter := range p.node.GetStatus().Voters {
+		addresses = append(addresses, voter.Address)
+	}
+	return addresses
+}
+
+func (p *peerSet) handlePeerState(call *apiCall) (any, error) {
+	return p.contacts.getPeerState(call.request.URL.Query()), nil
+}
+
+// queryContacts returns each replica's contacts for an experiment, or for production.
+func (p *peerSet) queryContacts(ctx context.Context, experiment string) []peerResponse {
+	return p.queryPeers(ctx, url.Values{protocol.ParameterExperiment: {experiment}})
 }
 
 // queryPeers returns one response for each replica, including this one and a learner.
-func (c *coordinator) queryPeers(ctx context.Context) []peerResponse {
+func (p *peerSet) queryPeers(ctx context.Context, query url.Values) []peerResponse {
 	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
 	defer cancel()
-	voters := c.node.GetStatus().Voters
+	voters := p.node.GetStatus().Voters
 	responses := make([]peerResponse, len(voters))
 	var group sync.WaitGroup
 	for index, voter := range voters {
 		peer := &responses[index]
-		if peer.id = voter.ID; voter.ID == c.Node.ID {
-			peer.peerState = c.getPeerState()
+		if peer.id = voter.ID; voter.ID == p.ownID {
+			peer.peerState = p.contacts.getPeerState(query)
 		} else {
-			group.Go(func() { peer.peerState, peer.err = c.queryPeer(ctx, voter.Address) })
+			group.Go(func() { peer.peerState, peer.err = p.queryPeer(ctx, voter.Address, query) })
 		}
 	}
 	group.Wait()
@@ -70,9 +88,9 @@ func (c *coordinator) queryPeers(ctx context.Context) []peerResponse {
 }
 
 // listUnreachablePeers returns the ids of the replicas that do not answer this one.
-func (c *coordinator) listUnreachablePeers(ctx context.Context) []uint64 {
+func (p *peerSet) listUnreachablePeers(ctx context.Context) []uint64 {
 	ids := []uint64{}
-	for _, peer := range c.queryPeers(ctx) {
+	for _, peer := range p.queryPeers(ctx, nil) {
 		if peer.err != nil && !errors.Is(peer.err, errEarlierRelease) {
 			ids = append(ids, peer.id)
 		}
@@ -80,19 +98,19 @@ func (c *coordinator) listUnreachablePeers(ctx context.Context) []uint64 {
 	return ids
 }
 
-func (c *coordinator) queryPeer(ctx context.Context, address string) (state peerState, err error) {
-	if err = c.callPeer(ctx, address, routePeerState, &state); err == nil && state.FormatVersion < round.FormatVersion {
+func (p *peerSet) queryPeer(ctx context.Context, address string, query url.Values) (state peerState, err error) {
+	if err = p.callPeer(ctx, address, routePeerState, query, &state); err == nil && state.FormatVersion < round.FormatVersion {
 		err = errEarlierRelease
 	}
 	return state, err
 }
 
-func (c *coordinator) callPeer(ctx context.Context, address string, route protocol.Route, output any) error {
-	request, err := http.NewRequestWithContext(ctx, route.GetMethod(), "https://"+address+route.FormatPath(), nil)
+func (p *peerSet) callPeer(ctx context.Context, address string, route protocol.Route, query url.Values, output any) error {
+	request, err := http.NewRequestWithContext(ctx, route.GetMethod(), "https://"+address+route.FormatPath()+"?"+query.Encode(), nil)
 	if err != nil {
 		return err
 	}
-	reply, err := c.peerClient.Do(request)
+	reply, err := p.client.Do(request)
 	if err != nil {
 		return err
 	}

@@ -21,25 +21,16 @@ import (
 // publisher is the leader's task that merges and publishes closed rounds. The result depends only on
 // the committed round, so a new leader that repeats the work produces the same manifest.
 type publisher struct {
-	service publisherService
-	machine *machine
-	node    *replica.Node
-	pool    *mergepool.Pool
+	run     *runMachine
+	log     *commandLog
+	keys    *keyring
+	merger  *mergepool.Merger
 	weights *weightsCache
 	logger  *slog.Logger
 	// prepared is kept until it is committed, because the weights cache has already advanced to it.
 	prepared *publication
 	// prefetched is the job that the aggregators were last told about.
 	prefetched mergepool.Job
-}
-
-// publisherService is what the publisher needs of the coordinator.
-type publisherService interface {
-	getChecksumKey(current *round.Round) [32]byte
-	getPartitioning(parameterCount int) (*codec.Partitioning, error)
-	signManifest(manifest protocol.Manifest) (blob replica.Blob, keyEpoch uint64, _ error)
-	addNextRound(command *round.Publish) (sinceClose time.Duration)
-	executeCommand(ctx context.Context, command *round.Command, blobs ...replica.Blob) (round.Result, error)
 }
 
 type publication struct {
@@ -56,14 +47,6 @@ type unpublishedRound struct {
 	manifest    protocol.Manifest
 	outcome     recipe.MergeOutcome
 	uploadBytes int
-}
-
-// getChecksumKey returns the key of the checksums in current.
-func (c *coordinator) getChecksumKey(current *round.Round) [32]byte {
-	if !current.HasKeyedChecksums {
-		return current.ChecksumKey
-	}
-	return digest.ComputeSHA256(append([]byte("sparsemerge checksum\n"), c.Credentials.SigningKey.Seed()...))
 }
 
 func readUnpublishedRound(run *round.Run) *unpublishedRound {
@@ -92,10 +75,10 @@ func readUnpublishedRound(run *round.Run) *unpublishedRound {
 
 func (p *publisher) advanceRound(ctx context.Context) error {
 	var current *unpublishedRound
-	p.machine.readState(func(state *round.State) {
-		if run := state.GetLastRun(); run != nil && run.Round != nil {
+	p.run.readRun(func(state *round.State, run *round.Run) {
+		if run.Round != nil {
 			current = readUnpublishedRound(run)
-			current.job.ChecksumKey, current.job.Directory = p.service.getChecksumKey(run.Round), state.Stores
+			current.job.ChecksumKey, current.job.Directory = p.keys.getChecksumKey(run.Round), state.Stores
 			if outcome := current.outcome; outcome.SavedCount > 0 {
 				current.manifest.Quorum = protocol.Quorum{RosterCount: outcome.RosterCount, QuorumCount: outcome.QuorumCount, RosterWeight: outcome.RosterWeight}
 			}
@@ -109,30 +92,30 @@ func (p *publisher) advanceRound(ctx context.Context) error {
 	}
 	if current.job.ID != p.prefetched.ID || len(current.job.Payloads) != len(p.prefetched.Payloads) {
 		p.prefetched = current.job
-		p.pool.PrefetchJob(ctx, current.job)
+		p.merger.PrefetchJob(ctx, current.job)
 	}
 	return nil
 }
 
 func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound) (err error) {
-	if p.prepared == nil || p.prepared.command.Run != current.manifest.Run || p.prepared.command.Round != current.manifest.Version {
+	if p.prepared == nil || p.prepared.command.Round != current.manifest.Version {
 		if p.prepared, err = p.prepareVersion(ctx, current); err != nil {
 			return fmt.Errorf("prepare version %d: %w", current.manifest.Version, err)
 		}
 	}
-	signed, keyEpoch, err := p.service.signManifest(p.prepared.manifest)
+	signed, keyEpoch, err := p.keys.signManifest(p.prepared.manifest)
 	if err != nil {
 		return fmt.Errorf("sign version %d: %w", current.manifest.Version, err)
 	}
 	command := p.prepared.command
 	command.Manifest = signed.Digest
-	prepareTime := p.service.addNextRound(&command)
+	prepareTime := addNextRound(p.run, &command)
 	start := time.Now()
-	if _, err := p.service.executeCommand(ctx, &round.Command{Publish: &command, KeyEpoch: keyEpoch}, append(p.prepared.blobs, signed)...); err != nil {
+	if _, err := p.log.executeCommand(ctx, &round.Command{Publish: &command, KeyEpoch: keyEpoch}, append(p.prepared.blobs, signed)...); err != nil {
 		return fmt.Errorf("publish version %d: %w", command.Round, err)
 	}
 	p.prepared = nil
-	p.logger.Info("published version", "run", command.Run, "version", command.Round, "saved_count", command.Publication.SavedCount,
+	p.logger.Info("published version", "version", command.Round, "saved_count", command.Publication.SavedCount,
 		"delta_bytes", command.Delta.Size, "preview_bytes", command.Publication.PreviewBytes, "scale", command.Publication.Scale, "merge_seconds", command.Publication.MergeSeconds,
 		"prepare_seconds", prepareTime.Seconds(), "commit_seconds", time.Since(start).Seconds())
 	return nil
@@ -150,7 +133,7 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 	manifest.Weights, manifest.Preview = previous.Weights, protocol.Preview{Grids: previous.Preview.Grids, Weights: previous.Preview.Weights}
 	var merged mergepool.Result
 	if len(manifest.Updates) > 0 {
-		if merged, err = p.pool.MergeJob(ctx, current.job); err != nil {
+		if merged, err = p.merger.MergeJob(ctx, current.job); err != nil {
 			return nil, err
 		}
 		command.Publication.MergeSeconds = time.Since(start).Seconds()
@@ -177,11 +160,11 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 func (p *publisher) applySums(ctx context.Context, prepared *publication, sums []int32, previousGrids weights.Grids) error {
 	manifest := &prepared.manifest
 	distribute := func(content []byte) (protocol.BlobReference, error) {
-		blob, err := p.node.StartDistribution(ctx, replica.Blob{Digest: digest.ComputeSHA256(content), Content: content})
+		blob, err := p.log.node.StartDistribution(ctx, replica.Blob{Digest: digest.ComputeSHA256(content), Content: content})
 		prepared.blobs = append(prepared.blobs, blob)
 		return protocol.BlobReference{Digest: blob.Digest, Size: int64(len(content))}, err
 	}
-	partitioning, err := p.service.getPartitioning(len(sums))
+	partitioning, err := codec.GetPartitioning(len(sums))
 	if err != nil {
 		return err
 	}
@@ -198,17 +181,4 @@ func (p *publisher) applySums(ctx context.Context, prepared *publication, sums [
 		manifest.Preview.Difference, err = distribute(bytes.Join(advance.Difference, nil))
 	}
 	return err
-}
-
-// signManifest also returns the Command.KeyEpoch of the command that commits the manifest.
-func (c *coordinator) signManifest(manifest protocol.Manifest) (blob replica.Blob, keyEpoch uint64, _ error) {
-	key, keyEpoch, err := c.getSigningKey()
-	if err != nil {
-		return blob, 0, err
-	}
-	signed, err := protocol.SignMessage(key, manifest)
-	if err == nil {
-		blob.Content, blob.Digest, err = signed.EncodeJSON()
-	}
-	return blob, keyEpoch, err
 }

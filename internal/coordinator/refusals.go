@@ -14,8 +14,10 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-// refusalCounts collects, between two flushes, the refusals that get no record of their own.
-type refusalCounts struct {
+// refusalLog commits refused updates, and collects between two flushes the refusals that get no record of their own.
+type refusalLog struct {
+	log *commandLog
+
 	mutex sync.Mutex
 	// pending is keyed by the member whose update was refused, or by noMember.
 	pending map[uint32]protocol.RefusalCounts
@@ -31,7 +33,7 @@ const (
 )
 
 // addCounts accepts waiters with a free buffer slot.
-func (r *refusalCounts) addCounts(member uint32, counts protocol.RefusalCounts, waiters ...chan<- error) {
+func (r *refusalLog) addCounts(member uint32, counts protocol.RefusalCounts, waiters ...chan<- error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.pending == nil {
@@ -42,20 +44,20 @@ func (r *refusalCounts) addCounts(member uint32, counts protocol.RefusalCounts, 
 	r.pending[member], r.waiters = sum, append(r.waiters, waiters...)
 }
 
-func (r *refusalCounts) addRefusal(code protocol.Code) {
+func (r *refusalLog) addRefusal(code protocol.Code) {
 	r.addRefusedUpdate(noMember, code)
 }
 
-func (r *refusalCounts) addRefusedUpdate(member uint32, code protocol.Code) {
+func (r *refusalLog) addRefusedUpdate(member uint32, code protocol.Code) {
 	r.addCounts(member, protocol.RefusalCounts{Refusals: map[protocol.Code]uint64{code: 1}})
 }
 
-func (r *refusalCounts) addStaleUpdate(member uint32) {
+func (r *refusalLog) addStaleUpdate(member uint32) {
 	r.addCounts(member, protocol.RefusalCounts{StaleCount: 1})
 }
 
 // takeCounts returns nothing unless a response waits for the counts, or tickInterval has passed since the last call that took them.
-func (r *refusalCounts) takeCounts() (counts map[uint32]protocol.RefusalCounts, waiters []chan<- error) {
+func (r *refusalLog) takeCounts() (counts map[uint32]protocol.RefusalCounts, waiters []chan<- error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.waiters) > 0 || time.Since(r.lastFlushTime) >= tickInterval {
@@ -65,7 +67,7 @@ func (r *refusalCounts) takeCounts() (counts map[uint32]protocol.RefusalCounts, 
 }
 
 // commitRefusedUpdate returns nil once the count is replicated.
-func (r *refusalCounts) commitRefusedUpdate(ctx context.Context, member uint32, code protocol.Code) error {
+func (r *refusalLog) commitRefusedUpdate(ctx context.Context, member uint32, code protocol.Code) error {
 	result := make(chan error, 1)
 	r.addCounts(member, protocol.RefusalCounts{Refusals: map[protocol.Code]uint64{code: 1}}, result)
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
@@ -79,11 +81,11 @@ func (r *refusalCounts) commitRefusedUpdate(ctx context.Context, member uint32, 
 }
 
 // flushCounts replicates the counts. A crash loses those of the last second for which no response waits, and a retry may repeat some.
-func (c *coordinator) flushCounts(ctx context.Context) error {
-	if !c.isConnected.Load() {
+func (r *refusalLog) flushCounts(ctx context.Context) error {
+	if !r.log.isConnected.Load() {
 		return nil
 	}
-	pending, waiters := c.counts.takeCounts()
+	pending, waiters := r.takeCounts()
 	if len(pending) == 0 {
 		return nil
 	}
@@ -93,10 +95,10 @@ func (c *coordinator) flushCounts(ctx context.Context) error {
 	}
 	command := &round.CountRefusals{Counts: total.Refusals, StaleCount: total.StaleCount, Members: maps.Clone(pending)}
 	delete(command.Members, noMember)
-	_, err := c.executeCommand(ctx, &round.Command{CountRefusals: command})
+	_, err := r.log.executeCommand(ctx, &round.Command{CountRefusals: command})
 	if err != nil {
 		for member, counts := range pending {
-			c.counts.addCounts(member, counts)
+			r.addCounts(member, counts)
 		}
 	}
 	for _, waiter := range waiters {
@@ -106,8 +108,8 @@ func (c *coordinator) flushCounts(ctx context.Context) error {
 }
 
 // isRunErasedByRestore reports whether run id may have been created after a restored backup. An update for it is not its member's fault.
-func (c *coordinator) isRunErasedByRestore(id protocol.RunID) (isErased bool) {
-	c.machine.readState(func(state *round.State) {
+func (r *refusalLog) isRunErasedByRestore(id protocol.RunID) (isErased bool) {
+	r.log.machine.readState(func(state *round.State) {
 		_, err := state.FindRun(id)
 		isErased = err != nil && slices.ContainsFunc(state.Runs, func(run *round.Run) bool { return run.Ending == protocol.RunRestored })
 	})
@@ -115,24 +117,24 @@ func (c *coordinator) isRunErasedByRestore(id protocol.RunID) (isErased bool) {
 }
 
 // logRefusal commits the record or the count of a refused update before the member learns of it, and returns the error to send.
-func (c *coordinator) logRefusal(ctx context.Context, record round.LogRefusal, cause error) error {
+func (r *refusalLog) logRefusal(ctx context.Context, record round.LogRefusal, cause error) error {
 	refusal, isRefusal := errors.AsType[*protocol.Refusal](cause)
 	if !isRefusal || refusal.Code == protocol.CodeRevoked {
 		return cause
 	}
 	if refusal.Code.IsRetryable() {
-		c.counts.addRefusedUpdate(record.Member, refusal.Code)
+		r.addRefusedUpdate(record.Member, refusal.Code)
 		return cause
 	}
-	if refusal.Code == protocol.CodeNotFound && c.isRunErasedByRestore(record.Run) {
-		c.counts.addRefusal(refusal.Code)
+	if refusal.Code == protocol.CodeNotFound && r.isRunErasedByRestore(record.Run) {
+		r.addRefusal(refusal.Code)
 		return cause
 	}
 	record.Refusal = *refusal
 	// A sender that disconnects must not escape the log.
-	result, err := c.executeCommand(context.WithoutCancel(ctx), &round.Command{LogRefusal: &record})
+	result, err := r.log.executeCommand(context.WithoutCancel(ctx), &round.Command{LogRefusal: &record})
 	if result.Refusal != nil {
-		err = c.counts.commitRefusedUpdate(ctx, record.Member, refusal.Code)
+		err = r.commitRefusedUpdate(ctx, record.Member, refusal.Code)
 	}
 	return cmp.Or(err, cause)
 }

@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -19,31 +21,39 @@ const (
 	evaluationPollInterval = 200 * time.Millisecond
 )
 
-// recordSelection is the leader's task that commits what the members' reports support.
-func (c *coordinator) recordSelection(ctx context.Context) error {
-	var command *round.Command
-	c.machine.readState(func(state *round.State) {
-		if run := state.GetLastRun(); run != nil && !run.HasResult() {
+// resultService selects the runs' results from the members' reports, and serves them.
+type resultService struct {
+	machine *machine
+	log     *commandLog
+	peers   *peerSet
+	waits   singleflight.Group
+}
+
+// recordSelections is the leader's task that commits what the members' reports support.
+func (r *resultService) recordSelections(ctx context.Context) (err error) {
+	var commands []*round.Command
+	r.machine.readState(func(state *round.State) {
+		for _, run := range slices.DeleteFunc(state.ListCurrentRuns(), (*round.Run).HasResult) {
 			planned := &round.Command{RecordSelection: policy.PlanSelection(run)}
 			if _, changesState := state.PreviewCommand(planned); changesState {
-				command = planned
+				commands = append(commands, planned)
 			}
 		}
 	})
-	if command == nil {
-		return nil
+	for _, command := range commands {
+		_, commandError := r.log.executeCommand(ctx, command)
+		err = errors.Join(err, commandError)
 	}
-	_, err := c.executeCommand(ctx, command)
 	return err
 }
 
-func (c *coordinator) handleCandidate(call *apiCall) (any, error) {
+func (r *resultService) handleCandidate(call *apiCall) (any, error) {
 	id, err := call.parseRun()
 	if err != nil {
 		return nil, err
 	}
 	var candidate protocol.Candidate
-	err = c.machine.readRun(id, func(run *round.Run) error {
+	err = r.machine.readRun(id, func(run *round.Run) error {
 		var finalVersion *uint32
 		if run.Ending == protocol.RunFinished {
 			finalVersion = new(run.GetVersion())
@@ -56,61 +66,60 @@ func (c *coordinator) handleCandidate(call *apiCall) (any, error) {
 	return candidate, err
 }
 
-// newResultHandler starts the timeouts of a pending result at its first request. The wait outlasts the request, so that a
+// handleResult starts the timeouts of a pending result at its first request. The wait outlasts the request, so that a
 // repeated one does not restart them. It serves all callers, and so does not depend on the first one's key.
-func (c *coordinator) newResultHandler() handler {
-	var waits singleflight.Group
-	return func(call *apiCall) (any, error) {
-		id, err := call.parseRun()
-		if err != nil {
-			return nil, err
-		}
-		if result, err := c.readResult(id); !result.IsPending {
-			return result, err
-		}
-		ctx, cancel := context.WithTimeout(call.request.Context(), viewTimeout)
-		defer cancel()
-		select {
-		case outcome := <-waits.DoChan(id.String(), func() (any, error) { return nil, c.waitForResult(context.Background(), id) }):
-			if outcome.Err != nil {
-				return nil, outcome.Err
-			}
-		case <-ctx.Done():
-		}
-		return c.readResult(id)
+func (r *resultService) handleResult(call *apiCall) (any, error) {
+	id, err := call.parseRun()
+	if err != nil {
+		return nil, err
 	}
+	if result, err := r.readResult(id); !result.IsPending {
+		return result, err
+	}
+	ctx, cancel := context.WithTimeout(call.request.Context(), viewTimeout)
+	defer cancel()
+	select {
+	case outcome := <-r.waits.DoChan(id.String(), func() (any, error) { return nil, r.waitForResult(context.Background(), id) }):
+		if outcome.Err != nil {
+			return nil, outcome.Err
+		}
+	case <-ctx.Done():
+	}
+	return r.readResult(id)
 }
 
 // isResultPending is also true for an undecided result that the leader is about to replace.
-func isResultPending(state *round.State, run *round.Run) bool {
-	return state.IsResultPending(run) || (run == state.GetLastRun() && !run.HasResult() && policy.PlanSelection(run).Result != nil)
+func isResultPending(run *round.Run) bool {
+	return run.IsResultPending() || (!run.IsArchived && !run.HasResult() && policy.PlanSelection(run).Result != nil)
 }
 
-func (c *coordinator) readResult(id protocol.RunID) (result protocol.RunResult, err error) {
-	c.machine.readState(func(state *round.State) {
-		var run *round.Run
-		if run, err = state.FindRun(id); err == nil {
-			result = run.GetResult()
-			result.IsPending = isResultPending(state, run)
-		}
+func (r *resultService) readResult(id protocol.RunID) (result protocol.RunResult, err error) {
+	err = r.machine.readRun(id, func(run *round.Run) error {
+		result = run.GetResult()
+		result.IsPending = isResultPending(run)
+		return nil
 	})
 	return result, err
 }
 
 // waitForResult returns once the result is not pending, and records it as undecided if no further vote is expected. It
 // fails if this replica has no quorum, and therefore does not know who is in contact.
-func (c *coordinator) waitForResult(ctx context.Context, id protocol.RunID) error {
+func (r *resultService) waitForResult(ctx context.Context, id protocol.RunID) error {
 	var wait evaluationWait
+	var experiment string
+	if err := r.machine.readRun(id, func(run *round.Run) error { experiment = run.Experiment; return nil }); err != nil {
+		return err
+	}
 	for lastPoll := time.Now(); ; time.Sleep(evaluationPollInterval) {
-		readiness := c.collectReadiness(ctx)
-		if err := c.waitForBarrier(ctx); err != nil {
+		readiness := mergeReadiness(r.peers.queryContacts(ctx, experiment))
+		if err := r.log.waitForBarrier(ctx); err != nil {
 			return err
 		}
 		var isPending bool
 		var undecided *protocol.RunResult
-		c.machine.readState(func(state *round.State) {
+		r.machine.readState(func(state *round.State) {
 			run, _ := state.FindRun(id) // Runs are never deleted.
-			if isPending = isResultPending(state, run); isPending && wait.addPoll(time.Since(lastPoll), run, readiness) && policy.PlanSelection(run).Result == nil {
+			if isPending = isResultPending(run); isPending && wait.addPoll(time.Since(lastPoll), run, readiness) && policy.PlanSelection(run).Result == nil {
 				undecided = new(run.GetResult())
 			}
 		})
@@ -118,7 +127,7 @@ func (c *coordinator) waitForResult(ctx context.Context, id protocol.RunID) erro
 			return nil
 		}
 		if undecided != nil {
-			if _, err := c.executeCommand(ctx, &round.Command{RecordSelection: &round.RecordSelection{Run: id, Result: undecided}}); err != nil {
+			if _, err := r.log.executeCommand(ctx, &round.Command{RecordSelection: &round.RecordSelection{Run: id, Result: undecided}}); err != nil {
 				return err
 			}
 		}

@@ -10,8 +10,8 @@ import (
 )
 
 // isReplica reports whether the other end of a connection has a valid certificate of coordinator id.
-func (c *coordinator) isReplica(connection *tls.ConnectionState, id uint64) bool {
-	peer := c.Credentials.IdentifyPeer(connection)
+func isReplica(credentials *identity.Credentials, connection *tls.ConnectionState, id uint64) bool {
+	peer := credentials.IdentifyPeer(connection)
 	return peer.Role == identity.RoleCoordinator && peer.Name == identity.FormatNodeName(peer.Role, id)
 }
 
@@ -75,6 +75,6 @@ func (c *coordinator) revokeRetiredReplicas(ctx context.Context) error {
 	if len(due) == 0 {
 		return nil
 	}
-	_, err := c.executeCommand(ctx, &round.Command{RevokeCertificates: &round.RevokeCertificates{Revocations: due}})
+	_, err := c.log.executeCommand(ctx, &round.Command{RevokeCertificates: &round.RevokeCertificates{Revocations: due}})
 	return err
 }

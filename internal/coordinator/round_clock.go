@@ -5,7 +5,6 @@ import (
 
 	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
-	"sparsemerge/internal/format/protocol"
 )
 
 // isOutage reports whether the cluster had no quorum from the last tick of current until the elapsed time. No member was
@@ -24,7 +23,6 @@ type roundClock struct {
 }
 
 type roundPhase struct {
-	run      protocol.RunID
 	round    uint32
 	isClosed bool
 	// isStopped is true while the round awaits trainers.
@@ -39,15 +37,15 @@ func (c *roundClock) getElapsedTime() time.Duration {
 }
 
 func (c *roundClock) observeRound(run *round.Run, now time.Time) {
-	if run == nil || run.Round == nil {
+	if run.Round == nil {
 		return
 	}
-	phase := roundPhase{run: run.ID, round: run.Round.Descriptor.Round, isClosed: run.Round.Closed, isStopped: run.IsAwaitingTrainers()}
+	phase := roundPhase{round: run.Round.Descriptor.Round, isClosed: run.Round.Closed, isStopped: run.IsAwaitingTrainers()}
 	start := now
 	if !phase.isClosed {
 		start = now.Add(-run.Round.Elapsed)
 	} else if phase != c.phase {
-		if c.closeTime = run.Round.Elapsed; c.phase == (roundPhase{run: phase.run, round: phase.round}) && !isOutage(run.Round, now.Sub(c.start)) {
+		if c.closeTime = run.Round.Elapsed; c.phase == (roundPhase{round: phase.round}) && !isOutage(run.Round, now.Sub(c.start)) {
 			c.closeTime = max(c.closeTime, now.Sub(c.start))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
@@ -51,6 +52,7 @@ func (c *coordinator) newHandler() http.Handler {
 		peer     = access{roles: []identity.Role{identity.RoleCoordinator}, skipsBarrier: true}
 		probe    = access{roles: []identity.Role{identity.RoleOperator, identity.RoleMonitor, identity.RoleCoordinator}, skipsBarrier: true}
 	)
+	views := &viewService{config: c.Node, machine: c.machine, log: c.log, peers: c.peers, keys: c.keys, versions: c.versions, caches: c.caches}
 	mux := http.NewServeMux()
 	handle := func(route protocol.Route, rule access, serve handler) {
 		mux.Handle(string(route), c.newRouteHandler(rule, serve))
@@ -60,19 +62,19 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteSubmitUpdate, uploadAccess, c.handleUpdate)
 	handle(protocol.RouteRotateKey, member, c.caches.waitForCaches(c.handleRotateKey))
 	handle(protocol.RouteEvaluation, member, c.handleEvaluation)
-	handle(protocol.RouteCandidate, member, c.handleCandidate)
+	handle(protocol.RouteCandidate, member, c.results.handleCandidate)
 	handle(protocol.RouteTaskScores, member, c.handleTaskScores)
 	handle(protocol.RouteStateLoss, member, c.handleStateLoss)
 	handle(protocol.RouteStateMark, member, c.handleStateMark)
 	handle(protocol.RouteWithdraw, member, c.handleWithdraw)
 	handle(protocol.RouteRejoin, member, c.handleRejoin)
 
-	handle(protocol.RouteView, reader, c.handleView)
+	handle(protocol.RouteView, reader, views.handleView)
 	handle(protocol.RouteKeyEpochs, reader, c.handleKeyEpochs)
 	handle(protocol.RouteSpecification, reader, c.handleSpecification)
 	handle(protocol.RouteCoordinateMap, reader, c.handleCoordinateMap)
 	handle(protocol.RouteManifest, reader, c.handleManifest)
-	handle(protocol.RouteResult, reader, c.newResultHandler())
+	handle(protocol.RouteResult, reader, c.results.handleResult)
 	handle(protocol.RoutePlan, reader, c.handlePlan)
 	handle(protocol.RouteDelta, reader, c.handleDelta)
 	handle(protocol.RouteCheckpoint, reader, c.handleCheckpoint)
@@ -106,8 +108,8 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteAddRevocations, operator, c.handleAddRevocations)
 	handle(protocol.RouteSigningKeyState, operator, c.handleSigningKeyState)
 	handle(protocol.RouteAddKeyEpoch, operator, c.handleAddKeyEpoch)
-	handle(protocol.RouteStoreSigningKey, access{roles: []identity.Role{identity.RoleOperator, identity.RoleCoordinator}}, c.handleStoreSigningKey)
-	handle(protocol.RouteRequestSigningKey, access{roles: []identity.Role{identity.RoleCoordinator}}, c.handleSigningKeyRequest)
+	handle(protocol.RouteStoreSigningKey, access{roles: []identity.Role{identity.RoleOperator, identity.RoleCoordinator}}, c.keys.handleStoreSigningKey)
+	handle(protocol.RouteRequestSigningKey, access{roles: []identity.Role{identity.RoleCoordinator}}, c.keys.handleSigningKeyRequest)
 	handle(protocol.RouteDrainStore, operator, c.handleDrainStore)
 	handle(protocol.RouteReplaceReplica, operator, c.handleReplaceReplica)
 	handle(protocol.RouteOverrideRecovery, access{roles: operator.roles, skipsBarrier: true}, c.handleOverrideRecovery)
@@ -116,8 +118,8 @@ func (c *coordinator) newHandler() http.Handler {
 	handle(protocol.RouteReadiness, access{roles: monitor.roles, allowsAnonymous: true, ignoresState: true}, func(*apiCall) (any, error) { return acknowledged, nil })
 	handle(protocol.RouteHealth, access{roles: probe.roles, allowsAnonymous: true, skipsBarrier: true}, func(*apiCall) (any, error) { return acknowledged, nil })
 	handle(protocol.RouteReplicaStatus, probe, func(*apiCall) (any, error) { return c.getReport(), nil })
-	handle(routePeerState, peer, func(*apiCall) (any, error) { return c.getPeerState(), nil })
-	handle(routeUnreachablePeers, peer, func(call *apiCall) (any, error) { return c.listUnreachablePeers(call.request.Context()), nil })
+	handle(routePeerState, peer, c.peers.handlePeerState)
+	handle(routeUnreachablePeers, peer, func(call *apiCall) (any, error) { return c.peers.listUnreachablePeers(call.request.Context()), nil })
 
 	handle(monitoring.Route, probe, c.newMetricsHandler())
 
@@ -154,7 +156,7 @@ func (c *coordinator) newRouteHandler(rule access, serve handler) http.Handler {
 func (c *coordinator) authorizeAndServe(call *apiCall, rule access, serve handler) (any, error) {
 	ctx := call.request.Context()
 	if rule.allowsAnonymous && identity.IsAnonymous(call.request.TLS) {
-		if !rule.skipsBarrier && c.waitForBarrier(ctx) != nil {
+		if !rule.skipsBarrier && c.log.waitForBarrier(ctx) != nil {
 			return nil, errNotReady
 		}
 		return serve(call)
@@ -167,14 +169,14 @@ func (c *coordinator) authorizeAndServe(call *apiCall, rule access, serve handle
 	}
 	// A barrier would not help an aggregator, because the response's header already lists the known revocations.
 	// Unlike isConnected, the lease expires while this process is paused.
-	if call.peer.Role == identity.RoleAggregator && (!c.isConnected.Load() || !c.node.HasLease()) {
+	if call.peer.Role == identity.RoleAggregator && (!c.log.isConnected.Load() || !c.node.HasLease()) {
 		return nil, fmt.Errorf("replica %d has no quorum or is catching up", c.Node.ID)
 	}
 	needsRoster := call.peer.Role == identity.RoleMember && !rule.allowsUnenrolled
 	// A replica that is cut off or catching up answers no member, and only a current roster may refuse a member.
-	if !rule.skipsBarrier || (needsRoster && !c.isConnected.Load()) || (needsRoster && c.authenticateMember(call) != nil) {
+	if !rule.skipsBarrier || (needsRoster && !c.log.isConnected.Load()) || (needsRoster && c.authenticateMember(call) != nil) {
 		start := time.Now()
-		if err := c.waitForBarrier(ctx); err != nil {
+		if err := c.log.waitForBarrier(ctx); err != nil {
 			return nil, err
 		}
 		call.barrierTime = time.Since(start)
@@ -182,7 +184,7 @@ func (c *coordinator) authorizeAndServe(call *apiCall, rule access, serve handle
 			return nil, errInvalidCertificate
 		}
 		if !rule.ignoresState {
-			if err := c.upgradeState(ctx); err != nil {
+			if err := c.log.upgradeState(ctx); err != nil {
 				return nil, err
 			}
 		}
@@ -191,7 +193,11 @@ func (c *coordinator) authorizeAndServe(call *apiCall, rule access, serve handle
 		if err := c.authenticateMember(call); err != nil {
 			return nil, err
 		}
-		if err := c.refuseRestoredRun(call); err != nil {
+		var err error
+		if call.request.PathValue("run") != "" {
+			c.machine.readState(func(state *round.State) { err = checkRunAccess(state, call) })
+		}
+		if err != nil {
 			return nil, err
 		}
 		release, err := c.members.beginRequest(call.member)
@@ -219,7 +225,7 @@ func (c *coordinator) writeRefusal(call *apiCall, err error) {
 func (c *coordinator) countAccessRefusal(code protocol.Code) bool {
 	isAccessRefusal := slices.Contains([]protocol.Code{protocol.CodeUnauthenticated, protocol.CodeRevoked, protocol.CodeForbidden, protocol.CodeBadInvitation}, code)
 	if isAccessRefusal {
-		c.counts.addRefusal(code)
+		c.refusals.addRefusal(code)
 	}
 	return isAccessRefusal
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"slices"
 
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
@@ -32,7 +34,7 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 		return nil, err
 	}
 	defer release()
-	specification, err := c.readSpecification(ctx, request.Specification)
+	specification, subject, err := c.readSpecification(ctx, request.Specification)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +50,7 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 		}
 		blobs = append(blobs, coordinateMap...)
 	}
-	partitioning, err := c.getPartitioning(specification.ParameterCount)
+	partitioning, err := codec.GetPartitioning(specification.ParameterCount)
 	if err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "specification: %v", err)
 	}
@@ -60,7 +62,7 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 		FormatVersion: protocol.ManifestFormatVersion, Run: request.Run, Specification: request.Specification,
 		Weights: weights.ComputeDigest(partitioning, values), Scale: 1, Updates: []protocol.SavedUpdate{},
 	}
-	signed, keyEpoch, err := c.signManifest(manifest)
+	signed, keyEpoch, err := c.keys.signManifest(manifest)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +71,7 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 		shapes[tensor.Name] = tensor.Shape
 	}
 	create := &round.CreateRun{
-		Request: request, ParameterCount: len(values), CheckpointSize: weights.GetCheckpointSize(len(values)),
+		Request: request, Subject: subject, ParameterCount: len(values), CheckpointSize: weights.GetCheckpointSize(len(values)),
 		Manifest: signed.Digest, Recipe: recipe.CreateState(values, shapes, specification.HasCoordinateMap()),
 		CoordinateMap: specification.CoordinateMap.Digest, CoordinateMapSize: specification.CoordinateMap.Size,
 	}
@@ -79,48 +81,38 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 	if err := derived.syncs.Wait(); err != nil {
 		return nil, err
 	}
-	if create.Subject, err = c.readSubject(ctx, request.Specification); err != nil {
-		return nil, err
-	}
 	debug.FreeOSMemory() // The weights cache is about to allocate as much as values took.
-	if err := c.waitForLastResult(ctx, request.Run); err != nil {
+	if err := c.waitForReplacedResult(ctx, request); err != nil {
 		return nil, err
 	}
 	return c.executeOperatorCommand(call, &round.Command{CreateRun: create, KeyEpoch: keyEpoch}, append(blobs, signed, derived.listBlobs()[0])...)
 }
 
-// waitForLastResult waits for the result of the newest run, because the creation of next ends its evaluations.
-func (c *coordinator) waitForLastResult(ctx context.Context, next protocol.RunID) error {
+// waitForReplacedResult waits for the result of the run that request replaces, because that ends its evaluations.
+func (c *coordinator) waitForReplacedResult(ctx context.Context, request protocol.RunRequest) error {
 	var pending protocol.RunID
 	c.machine.readState(func(state *round.State) {
-		if run := state.GetLastRun(); run != nil && run.ID != next && isResultPending(state, run) {
+		if run, _ := state.FindReplacedRun(request); run != nil && run.ID != request.Run && isResultPending(run) {
 			pending = run.ID
 		}
 	})
 	if pending.IsZero() {
 		return nil
 	}
-	return c.waitForResult(ctx, pending)
+	return c.results.waitForResult(ctx, pending)
 }
 
 // readSpecification returns a validated specification.
-func (c *coordinator) readSpecification(ctx context.Context, name digest.Digest) (specification protocol.Specification, err error) {
+func (c *coordinator) readSpecification(ctx context.Context, name digest.Digest) (specification protocol.Specification, subject protocol.Subject, _ error) {
 	content, err := c.node.ReadBlob(ctx, name)
 	if err != nil {
-		return specification, err
+		return specification, subject, err
 	}
 	if err := json.Unmarshal(content, &specification); err != nil {
-		return specification, protocol.NewRefusal(protocol.CodeMalformed, "decode specification: %v", err)
+		return specification, subject, protocol.NewRefusal(protocol.CodeMalformed, "decode specification: %v", err)
 	}
-	return specification, specification.ValidateFields()
-}
-
-func (c *coordinator) readSubject(ctx context.Context, specification digest.Digest) (protocol.Subject, error) {
-	content, err := c.node.ReadBlob(ctx, specification)
-	if err != nil {
-		return protocol.Subject{}, err
-	}
-	return protocol.ParseSubject(content)
+	subject, err = protocol.ParseSubject(content)
+	return specification, subject, cmp.Or(specification.ValidateFields(), err)
 }
 
 // readInitialValues returns the validated content of a staged checkpoint.

@@ -10,26 +10,18 @@ import (
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/placement"
-	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/screening"
 	"sparsemerge/internal/merging"
-	"sparsemerge/internal/replica"
 )
 
 // screener is the leader's task that screens published rounds.
 type screener struct {
-	machine         *machine
-	pool            *mergepool.Pool
-	getPartitioning func(parameterCount int) (*codec.Partitioning, error)
-	executeCommand  func(context.Context, *round.Command, ...replica.Blob) (round.Result, error)
-	// scorer has seen the rounds of scoredRun up to scoredVersion.
+	run  *runMachine
+	log  *commandLog
+	pool *mergepool.Pool
+	// scorer has seen the rounds up to scoredVersion.
 	scorer        *screening.Scorer
-	scoredRun     protocol.RunID
 	scoredVersion uint32
-}
-
-func newScreener(c *coordinator) *screener {
-	return &screener{machine: c.machine, pool: c.pool, getPartitioning: c.getPartitioning, executeCommand: c.executeCommand}
 }
 
 // screenMembers screens the oldest published round that is not yet screened and whose updates are retained.
@@ -38,9 +30,8 @@ func (s *screener) screenMembers(ctx context.Context) error {
 	var memberCount int
 	var updates []screening.Update
 	var request merging.MeasureRequest
-	s.machine.readState(func(state *round.State) {
-		run := state.GetLastRun()
-		if run == nil || !run.Settings.Screening || run.Ending != "" || run.Screening.Version == run.GetVersion() {
+	s.run.readRun(func(state *round.State, run *round.Run) {
+		if !run.Settings.Screening || run.Ending != "" || run.Screening.Version == run.GetVersion() {
 			return
 		}
 		oldest := run.GetVersion() - uint32(len(run.Retained.Payloads)) + 1
@@ -60,8 +51,8 @@ func (s *screener) screenMembers(ctx context.Context) error {
 		return nil
 	}
 	// A round whose result was not committed is scored again, and its updates must not be compared with themselves.
-	if s.scorer == nil || s.scoredRun != command.Run || s.scoredVersion >= command.Version {
-		partitioning, err := s.getPartitioning(request.ParameterCount)
+	if s.scorer == nil || s.scoredVersion >= command.Version {
+		partitioning, err := codec.GetPartitioning(request.ParameterCount)
 		if err != nil {
 			return err
 		}
@@ -74,7 +65,7 @@ func (s *screener) screenMembers(ctx context.Context) error {
 		}
 		return s.pool.MeasureUpdates(ctx, request)
 	})
-	if s.scoredRun = command.Run; err != nil {
+	if err != nil {
 		return fmt.Errorf("screen round %d: %w", command.Version, err)
 	}
 	s.scoredVersion = command.Version
@@ -85,6 +76,6 @@ func (s *screener) screenMembers(ctx context.Context) error {
 			command.Reasons[score.Member] = score.FormatReason()
 		}
 	}
-	_, err = s.executeCommand(ctx, &round.Command{Screen: command})
+	_, err = s.log.executeCommand(ctx, &round.Command{Screen: command})
 	return err
 }

@@ -6,109 +6,122 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
 
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/coordinator/manifests"
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/replica"
 )
 
 // signingKeyDirectory, in the data directory, holds the private keys of the epochs. They reach a coordinator only in a
 // request to its address, so neither a backup nor a copy of its credentials yields one. See journal/key-epochs.md.
 const signingKeyDirectory = "signing-keys"
 
+// keyring signs with the key of the newest epoch, and exchanges that key with the other replicas.
+type keyring struct {
+	credentials *identity.Credentials
+	directory   string
+	machine     *machine
+	peers       *peerSet
+	// signingKeys holds the private keys in directory, by public key.
+	signingKeys sync.Map
+}
+
 // loadSigningKeys skips a damaged file, whose key the peers supply again.
-func (c *coordinator) loadSigningKeys() {
-	directory := filepath.Join(c.Node.DataDirectory, signingKeyDirectory)
-	names, _ := fs.Glob(os.DirFS(directory), "*.pem") // The pattern is valid.
+func (k *keyring) loadSigningKeys(logger *slog.Logger) {
+	names, _ := fs.Glob(os.DirFS(k.directory), "*.pem") // The pattern is valid.
 	for _, name := range names {
-		if key, err := identity.ReadPrivateKey(filepath.Join(directory, name)); err != nil {
-			c.Logger.Warn("a signing key is unreadable", "error", err)
+		if key, err := identity.ReadPrivateKey(filepath.Join(k.directory, name)); err != nil {
+			logger.Warn("a signing key is unreadable", "error", err)
 		} else {
-			c.signingKeys.Store(string(key[ed25519.SeedSize:]), key)
+			k.signingKeys.Store(string(key[ed25519.SeedSize:]), key)
 		}
 	}
 }
 
 // getSigningKey returns the private key and the number of the newest epoch.
-func (c *coordinator) getSigningKey() (_ ed25519.PrivateKey, epochNumber uint64, _ error) {
+func (k *keyring) getSigningKey() (_ ed25519.PrivateKey, epochNumber uint64, _ error) {
 	var epoch protocol.KeyEpoch
-	c.machine.readState(func(state *round.State) { epoch = state.GetKeyEpoch() })
+	k.machine.readState(func(state *round.State) { epoch = state.GetKeyEpoch() })
 	if epoch.Number == 0 {
-		return c.Credentials.SigningKey, 0, nil
+		return k.credentials.SigningKey, 0, nil
 	}
-	if key, isStored := c.signingKeys.Load(string(epoch.Key)); isStored {
+	if key, isStored := k.signingKeys.Load(string(epoch.Key)); isStored {
 		return key.(ed25519.PrivateKey), epoch.Number, nil
 	}
-	return nil, 0, fmt.Errorf("replica %d lacks the signing key of epoch %d; if no replica has it, run `sparsemerge cluster rotate-key`", c.Node.ID, epoch.Number)
+	return nil, 0, fmt.Errorf("replica %d lacks the signing key of epoch %d; if no replica has it, run `sparsemerge cluster rotate-key`", k.peers.ownID, epoch.Number)
 }
 
-func (c *coordinator) hasSigningKey() bool {
-	_, _, err := c.getSigningKey()
+func (k *keyring) hasSigningKey() bool {
+	_, _, err := k.getSigningKey()
 	return err == nil
 }
 
-// signMessage signs with the key of the newest epoch.
-func signMessage[T protocol.Signable](c *coordinator, message T) (protocol.Signed[T], error) {
-	key, _, err := c.getSigningKey()
+func signMessage[T protocol.Signable](keys *keyring, message T) (*protocol.Signed[T], error) {
+	key, _, err := keys.getSigningKey()
 	if err != nil {
-		return protocol.Signed[T]{}, err
+		return nil, err
 	}
-	return protocol.SignMessage(key, message)
+	signed, err := protocol.SignMessage(key, message)
+	return &signed, err
 }
 
 // isAwaitingSigningKey is false while a rotation is due, because no coordinator has the key of a restored state.
-func (c *coordinator) isAwaitingSigningKey() bool {
+func (k *keyring) isAwaitingSigningKey() bool {
 	var isDue bool
-	c.machine.readState(func(state *round.State) { isDue = state.IsKeyRotationDue })
-	return !isDue && !c.hasSigningKey()
+	k.machine.readState(func(state *round.State) { isDue = state.IsKeyRotationDue })
+	return !isDue && !k.hasSigningKey()
 }
 
 // requestSigningKey asks every peer to send the key of the newest epoch, if this replica lacks it.
-func (c *coordinator) requestSigningKey(ctx context.Context) error {
-	if c.hasSigningKey() {
+func (k *keyring) requestSigningKey(ctx context.Context) error {
+	if k.hasSigningKey() {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var group sync.WaitGroup
-	for _, voter := range c.node.GetStatus().Voters {
-		if voter.ID != c.Node.ID {
+	for _, voter := range k.peers.node.GetStatus().Voters {
+		if voter.ID != k.peers.ownID {
 			group.Go(func() {
-				if c.newPeerClient(voter.Address).RequestSigningKey(ctx) == nil && c.hasSigningKey() {
+				if k.newPeerClient(voter.Address).RequestSigningKey(ctx) == nil && k.hasSigningKey() {
 					cancel()
 				}
 			})
 		}
 	}
 	group.Wait()
-	_, _, err := c.getSigningKey()
+	_, _, err := k.getSigningKey()
 	return err
 }
 
-func (c *coordinator) newPeerClient(address string) *client.Client {
-	return client.NewClient(client.Config{HTTP: c.peerClient, Coordinators: []string{address}, AttemptLimit: 1})
+func (k *keyring) newPeerClient(address string) *client.Client {
+	return client.NewClient(client.Config{HTTP: k.peers.client, Coordinators: []string{address}, AttemptLimit: 1})
 }
 
 // handleSigningKeyRequest sends only a key whose epoch this replica has applied, after every revocation that preceded it.
-func (c *coordinator) handleSigningKeyRequest(call *apiCall) (any, error) {
-	key, _, err := c.getSigningKey()
+func (k *keyring) handleSigningKeyRequest(call *apiCall) (any, error) {
+	key, _, err := k.getSigningKey()
 	if err != nil {
 		return nil, err
 	}
-	for _, voter := range c.node.GetStatus().Voters {
-		if c.isReplica(call.request.TLS, voter.ID) {
-			return acknowledged, c.newPeerClient(voter.Address).StoreSigningKey(call.request.Context(), key.Seed())
+	for _, voter := range k.peers.node.GetStatus().Voters {
+		if isReplica(k.credentials, call.request.TLS, voter.ID) {
+			return acknowledged, k.newPeerClient(voter.Address).StoreSigningKey(call.request.Context(), key.Seed())
 		}
 	}
 	return nil, protocol.NewRefusal(protocol.CodeForbidden, "%s is not one of the cluster's coordinators", call.peer.Name)
 }
 
-func (c *coordinator) handleStoreSigningKey(call *apiCall) (any, error) {
+func (k *keyring) handleStoreSigningKey(call *apiCall) (any, error) {
 	var received protocol.SigningKeySeed
 	if err := call.readJSON(&received); err != nil {
 		return nil, err
@@ -117,14 +130,39 @@ func (c *coordinator) handleStoreSigningKey(call *apiCall) (any, error) {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "seed has %d bytes, expected %d", len(received.Seed), ed25519.SeedSize)
 	}
 	key := ed25519.NewKeyFromSeed(received.Seed)
-	directory := filepath.Join(c.Node.DataDirectory, signingKeyDirectory)
 	content, err := identity.EncodePrivateKey(key)
-	if err = errors.Join(err, durable.MakeDirectory(directory)); err == nil {
-		err = durable.WriteFile(filepath.Join(directory, fmt.Sprintf("%x.pem", key.Public())), content)
+	if err = errors.Join(err, durable.MakeDirectory(k.directory)); err == nil {
+		err = durable.WriteFile(filepath.Join(k.directory, fmt.Sprintf("%x.pem", key.Public())), content)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("store the signing key: %w", err)
 	}
-	c.signingKeys.Store(string(key[ed25519.SeedSize:]), key)
+	k.signingKeys.Store(string(key[ed25519.SeedSize:]), key)
 	return acknowledged, nil
+}
+
+// signManifest also returns the Command.KeyEpoch of the command that commits the manifest.
+func (k *keyring) signManifest(manifest protocol.Manifest) (blob replica.Blob, keyEpoch uint64, _ error) {
+	key, keyEpoch, err := k.getSigningKey()
+	if err != nil {
+		return blob, 0, err
+	}
+	signed, err := protocol.SignMessage(key, manifest)
+	if err == nil {
+		blob.Content, blob.Digest, err = signed.EncodeJSON()
+	}
+	return blob, keyEpoch, err
+}
+
+// getChecksumKey returns the key of the checksums in current.
+func (k *keyring) getChecksumKey(current *round.Round) [32]byte {
+	if !current.HasKeyedChecksums {
+		return current.ChecksumKey
+	}
+	return digest.ComputeSHA256(append([]byte("sparsemerge checksum\n"), k.credentials.SigningKey.Seed()...))
+}
+
+func (k *keyring) signExcerpt(stored manifests.Stored, member uint32) (protocol.ExcerptResponse, error) {
+	signed, err := signMessage(k, protocol.NewManifestExcerpt(stored.Manifest, stored.Digest, member))
+	return protocol.ExcerptResponse{Excerpt: signed}, err
 }

@@ -10,9 +10,9 @@ func (c *coordinator) handleStateMark(call *apiCall) (any, error) {
 	if err := call.readJSON(&mark); err != nil {
 		return nil, err
 	}
-	_, err := c.executeCommand(call.request.Context(), &round.Command{RecordStateMark: &round.RecordStateMark{Member: call.member, Mark: mark}})
+	_, err := c.log.executeCommand(call.request.Context(), &round.Command{RecordStateMark: &round.RecordStateMark{Member: call.member, Mark: mark}})
 	if err == nil { // A follower gets the result before it applies the command.
-		err = c.waitForBarrier(call.request.Context())
+		err = c.log.waitForBarrier(call.request.Context())
 	}
 	c.machine.readState(func(state *round.State) { mark = state.GetMember(call.member).StateMark })
 	return mark, err

@@ -3,6 +3,8 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"maps"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -14,14 +16,6 @@ import (
 
 const peerReportTimeout = time.Second
 
-func (c *coordinator) listCoordinators() []string {
-	var addresses []string
-	for _, voter := range c.node.GetStatus().Voters {
-		addresses = append(addresses, voter.Address)
-	}
-	return addresses
-}
-
 // getReport returns what this replica knows without a quorum.
 func (c *coordinator) getReport() protocol.ReplicaReport {
 	status := c.node.GetStatus()
@@ -31,11 +25,11 @@ func (c *coordinator) getReport() protocol.ReplicaReport {
 			CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, Recovering: status.Recovering,
 			AwaitedPeers: status.AwaitedPeers, DiskError: status.DiskError, CertificateExpiry: c.Credentials.GetExpiry(),
 			MissingBlobCount: status.MissingBlobCount, LostBlobCount: status.LostBlobCount, UnrevokedIDs: c.listUnrevokedIDs(status.RetiredIDs),
-			FailingSources: status.FailingSources, AwaitsUpgrade: !c.machine.isUpgraded(), IsAwaitingSigningKey: c.isAwaitingSigningKey(),
+			FailingSources: status.FailingSources, AwaitsUpgrade: !c.machine.isUpgraded(), IsAwaitingSigningKey: c.keys.isAwaitingSigningKey(),
 		},
 		Aggregators: c.pool.ListAggregators(),
 	}
-	report.ContactSeconds, report.RequiredLinkMbit = c.members.getActivity()
+	report.ContactSeconds = c.members.getContactSeconds()
 	return report
 }
 
@@ -72,12 +66,12 @@ func (c *coordinator) collectReports(ctx context.Context) []protocol.ReplicaRepo
 func (c *coordinator) fetchReport(ctx context.Context, address string) (report protocol.ReplicaReport, unreachableIDs []uint64, err error) {
 	reportContext, cancel := context.WithTimeout(ctx, peerReportTimeout)
 	defer cancel()
-	if report, err = client.NewClient(client.Config{HTTP: c.peerClient}).GetReplicaReport(reportContext, address); err != nil {
+	if report, err = client.NewClient(client.Config{HTTP: c.peers.client}).GetReplicaReport(reportContext, address); err != nil {
 		return report, nil, err
 	}
 	linkContext, cancel := context.WithTimeout(ctx, peerReportTimeout+peerQueryTimeout)
 	defer cancel()
-	err = c.callPeer(linkContext, address, routeUnreachablePeers, &unreachableIDs)
+	err = c.peers.callPeer(linkContext, address, routeUnreachablePeers, nil, &unreachableIDs)
 	return report, unreachableIDs, err
 }
 
@@ -95,21 +89,41 @@ func markMissingHeartbeats(aggregators []protocol.AggregatorStatus, reports []pr
 	}
 }
 
-// getStatus combines the local state with the replicas' reports. The state is current only after a barrier.
-func (c *coordinator) getStatus(ctx context.Context) (status protocol.Status) {
-	var readiness map[uint32]protocol.Readiness
+// handleStatus combines the local state with the replicas' reports.
+func (c *coordinator) handleStatus(call *apiCall) (_ any, err error) {
+	ctx := call.request.Context()
+	var selected protocol.RunID
+	query := url.Values{queryNotes: {""}}
+	c.machine.readState(func(state *round.State) {
+		var run *round.Run
+		if run, err = state.SelectRun(call.request.URL.Query().Get(protocol.ParameterRun)); run != nil {
+			selected, query[protocol.ParameterExperiment] = run.ID, []string{run.Experiment}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	var peers []peerResponse
 	var group sync.WaitGroup
-	group.Go(func() { readiness = c.collectReadiness(ctx) })
+	group.Go(func() { peers = c.peers.queryPeers(ctx, query) })
 	var stores []protocol.StoreStatus
 	group.Go(func() { stores = c.stores.ListStatus(ctx) })
 	reports := c.collectReports(ctx)
 	group.Wait()
-	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) {
-		status = state.GetStatus(elapsed)
-		status.IsKeyRotationDue, status.Stores = state.IsKeyRotationDue, stores
+	var status protocol.Status
+	c.machine.readState(func(state *round.State) {
+		run, _ := state.FindRun(selected) // It is nil before the first production run.
+		status = state.GetStatus(run, c.machine.getElapsedTime)
 	})
-	for index, member := range status.Members {
-		status.Members[index].Readiness = cmp.Or(readiness[member.ID], protocol.ReadinessIdle)
+	status.Stores = stores
+	readiness, notes := mergeReadiness(peers), map[uint32]memberNote{}
+	for _, peer := range peers {
+		maps.Copy(notes, peer.Notes)
+	}
+	for index := range status.Members {
+		member := &status.Members[index]
+		member.Readiness = cmp.Or(readiness[member.ID], protocol.ReadinessIdle)
+		member.RequiredLinkMbit, member.IdleReason = notes[member.ID].RequiredLinkMbit, notes[member.ID].IdleReason
 	}
 	for _, report := range reports {
 		status.Replicas = append(status.Replicas, report.Replica)
@@ -120,14 +134,10 @@ func (c *coordinator) getStatus(ctx context.Context) (status protocol.Status) {
 		for index := range status.Members {
 			member := &status.Members[index]
 			if seconds, found := report.ContactSeconds[member.ID]; found && (member.LastContactSeconds == nil || seconds < *member.LastContactSeconds) {
-				member.LastContactSeconds, member.RequiredLinkMbit = &seconds, report.RequiredLinkMbit[member.ID]
+				member.LastContactSeconds = &seconds
 			}
 		}
 	}
 	markMissingHeartbeats(status.Aggregators, reports)
-	return status
-}
-
-func (c *coordinator) handleStatus(call *apiCall) (any, error) {
-	return c.getStatus(call.request.Context()), nil
+	return status, nil
 }

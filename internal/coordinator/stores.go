@@ -20,7 +20,7 @@ func (c *coordinator) newStoreSupervisor() *stores.Supervisor {
 			return c.store.ExchangeAssignment(ctx, address, assignment)
 		},
 		CommitDirectory: func(ctx context.Context, next placement.Directory) error {
-			_, err := c.executeCommand(ctx, &round.Command{SetStores: &round.SetStores{Directory: next}})
+			_, err := c.log.executeCommand(ctx, &round.Command{SetStores: &round.SetStores{Directory: next}})
 			return err
 		},
 	})
@@ -60,7 +60,7 @@ func (c *coordinator) handleDrainStore(call *apiCall) (any, error) {
 	if !isFound || listed.IsLeaving || listed.IsCoordinator() {
 		return acknowledged, nil
 	}
-	return c.executeRequest(call, &round.Command{SetStores: &round.SetStores{Directory: directory.PlanRemoval(listed.Name)}})
+	return c.log.executeRequest(call, &round.Command{SetStores: &round.SetStores{Directory: directory.PlanRemoval(listed.Name)}})
 }
 
 // canRetire implements replica.Config.CanRetire.

@@ -13,5 +13,5 @@ func (c *coordinator) handleTaskScores(call *apiCall) (_ any, err error) {
 	if err := protocol.ValidateTaskScores(record.Report.Scores); err != nil {
 		return nil, err
 	}
-	return c.executeRequest(call, &round.Command{RecordTaskScores: record})
+	return c.log.executeRequest(call, &round.Command{RecordTaskScores: record})
 }

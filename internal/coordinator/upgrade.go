@@ -65,22 +65,22 @@ func (m *machine) isUpgraded() bool {
 }
 
 // upgradeState returns once the state has round.FormatVersion. It fails while a replica runs an earlier release.
-func (c *coordinator) upgradeState(ctx context.Context) error {
-	if c.machine.isUpgraded() {
+func (l *commandLog) upgradeState(ctx context.Context) error {
+	if l.machine.isUpgraded() {
 		return nil
 	}
-	if err := c.waitForBarrier(ctx); err != nil || c.machine.isUpgraded() {
+	if err := l.waitForBarrier(ctx); err != nil || l.machine.isUpgraded() {
 		return err
 	}
-	if err := checkPeerReleases(c.queryPeers(ctx)); err != nil {
+	if err := checkPeerReleases(l.peers.queryPeers(ctx, nil)); err != nil {
 		return err
 	}
 	// A cluster that is erased and used again must not repeat the numbers of its earlier commands.
 	upgrade := &round.Upgrade{CommandCount: uint64(identity.GetWallTime().UnixMicro())}
-	if _, err := c.replicateCommand(ctx, &round.Command{FormatVersion: round.FormatVersion, Upgrade: upgrade}, nil); err != nil {
+	if _, err := l.replicateCommand(ctx, &round.Command{FormatVersion: round.FormatVersion, Upgrade: upgrade}, nil); err != nil {
 		return err
 	}
-	return c.waitForBarrier(ctx)
+	return l.waitForBarrier(ctx)
 }
 
 // checkPeerReleases does not wait for a minority that is down. If it returns with an earlier release, it stops at the upgrade's entry.

@@ -27,7 +27,7 @@ func TestTheUpgradeWaitsForAMajorityAndForEveryRunningReplica(t *testing.T) {
 				_, _ = fmt.Fprintf(writer, `{"format_version": %d}`, peer.formatVersion)
 			}))
 			defer server.Close()
-			_, err := (&coordinator{peerClient: server.Client()}).queryPeer(t.Context(), server.Listener.Addr().String())
+			_, err := (&peerSet{client: server.Client()}).queryPeer(t.Context(), server.Listener.Addr().String(), nil)
 			responses := []peerResponse{{id: 1}, {id: 2, err: err}}
 			require.Equal(t, peer.allowsWithTwo, checkPeerReleases(responses) == nil)
 			require.Equal(t, peer.allowsWithThree, checkPeerReleases(append(responses, peerResponse{id: 3})) == nil)

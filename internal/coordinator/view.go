@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/httpserver"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/wait"
@@ -21,52 +24,64 @@ const (
 	busyPollInterval = viewGapTimeout / 3
 	// membershipCheckInterval is far below the time that a new coordinator needs to replace the old one.
 	membershipCheckInterval = 100 * time.Millisecond
+	// excerptTimeout keeps a slow disk from delaying views.
+	excerptTimeout = 50 * time.Millisecond
+	// After a barrier longer than slowBarrierTime, a view has no excerpt. A member cannot tell that a view is late, but it
+	// leaves a replica whose manifests are.
+	slowBarrierTime = 250 * time.Millisecond
 )
+
+// viewService serves protocol.RouteView.
+type viewService struct {
+	config   config.Node
+	machine  *machine
+	log      *commandLog
+	peers    *peerSet
+	keys     *keyring
+	versions *versionSource
+	caches   *cacheOrigin
+}
 
 // handleView returns the view once its tag differs from the client's. The state only moves forward from the barrier
 // at the start of the request, so the answer is linearizable whenever it is sent.
-func (c *coordinator) handleView(call *apiCall) (any, error) {
+func (v *viewService) handleView(call *apiCall) (any, error) {
 	query := call.request.URL.Query()
-	knownTag, readiness := query.Get("tag"), protocol.Readiness(query.Get(protocol.ParameterReadiness))
-	if err := readiness.ValidateValue(); err != nil {
+	knownTag := query.Get("tag")
+	key := contactKey{experiment: query.Get(protocol.ParameterExperiment), member: call.member, readiness: protocol.Readiness(query.Get(protocol.ParameterReadiness))}
+	report, err := parseContactReport(query)
+	if key.experiment != "" {
+		err = cmp.Or(err, protocol.ValidateExperiment(key.experiment))
+	}
+	if err := cmp.Or(err, key.readiness.ValidateValue()); err != nil {
 		return nil, err
 	}
 	if call.member != 0 {
 		// A member that is refused is not in contact.
-		if err := call.checkProtocolLevel(); err != nil {
+		view, err := v.readView(call, key.experiment)
+		if err := cmp.Or(call.checkProtocolLevel(), err); err != nil {
 			return nil, err
 		}
-		if _, _, err := c.readView(call); err != nil {
-			return nil, err
+		if key.experiment == "" || !view.Run.IsZero() { // Arbitrary names would take unbounded memory.
+			defer v.peers.contacts.beginView(key, report)()
 		}
-		if readiness != protocol.ReadinessUnreported { // The member's other commands know nothing of its link.
-			if err := c.members.recordRequiredLink(call.member, query.Get(protocol.ParameterRequiredLink)); err != nil {
-				return nil, err
-			}
-		}
-		leadTime, err := parseLeadTime(query.Get(protocol.ParameterLeadSeconds))
-		if err != nil {
-			return nil, err
-		}
-		defer c.contacts.beginView(contactKey{member: call.member, readiness: readiness}, leadTime)()
-		c.recordContact(call.request.Context(), call.member, readiness.IsReady())
+		recordContact(call.request.Context(), v.log, key)
 	}
 	timeout := time.After(viewTimeout)
 	for hasTimedOut, hasWaited := false, false; ; hasWaited = true {
-		progress := c.machine.watchProgress()
-		view, content, err := c.readView(call)
+		progress := v.machine.watchProgress()
+		view, err := v.readView(call, key.experiment)
 		if err != nil {
 			return nil, err
 		}
 		if view.Tag != knownTag || hasTimedOut {
-			view.Excerpt = c.encodeNewestExcerpt(call, view)
-			return c.completeView(view, content)
+			view.Excerpt = v.encodeNewestExcerpt(call, view.View)
+			return v.completeView(view)
 		}
-		if hasWaited && !c.isConnected.Load() {
+		if hasWaited && !v.log.isConnected.Load() {
 			return nil, errors.New("this replica has lost its quorum")
 		}
 		if call.member != 0 && httpserver.IsShortOfConnections(call.request.Context()) {
-			return nil, protocol.NewBusyRefusal(busyPollInterval, "replica %d has too many connections to keep this request waiting; raise its limit on open files", c.Node.ID)
+			return nil, protocol.NewBusyRefusal(busyPollInterval, "replica %d has too many connections to keep this request waiting; raise its limit on open files", v.config.ID)
 		}
 		select {
 		case <-progress:
@@ -79,36 +94,26 @@ func (c *coordinator) handleView(call *apiCall) (any, error) {
 	}
 }
 
-// unsignedContent has the messages that completeView signs into a view. Each may be nil.
-type unsignedContent struct {
-	descriptor *protocol.Descriptor
-	disclosure *protocol.Disclosure
-}
-
-func (c *coordinator) readView(call *apiCall) (view protocol.View, content unsignedContent, err error) {
-	c.machine.readWithClock(func(state *round.State, elapsed time.Duration) {
+func (v *viewService) readView(call *apiCall, experiment string) (view round.View, err error) {
+	v.machine.readState(func(state *round.State) {
 		var member *round.Member
-		run := state.GetLastRun()
 		if call.peer.Role == identity.RoleMember {
 			if member, err = findMember(state, call); err != nil {
 				return
 			}
 		}
-		// Time that only this replica has counted may be lost with it, and the remaining time would then rise again.
-		if run != nil && run.Round != nil {
-			elapsed = min(elapsed, run.Round.Elapsed+tickInterval)
+		var elapsed time.Duration
+		if run := state.GetCurrentRun(experiment); run != nil && run.Round != nil {
+			// Time that only this replica has counted may be lost with it, and the remaining time would then rise again.
+			elapsed = min(v.machine.getElapsedTime(run), run.Round.Elapsed+tickInterval)
 		}
-		view, content.descriptor = state.BuildView(member, elapsed)
-		content.disclosure = state.GetDisclosure(member)
+		view = state.BuildView(experiment, member, elapsed)
 	})
-	if offer := content.disclosure; offer != nil { // Its other fields change only with the run, or change no minimum.
-		view.Tag += fmt.Sprintf(".%d.%t", offer.ComputeMinimumUpdates(offer.RosterCount), offer.HasUnequalWeights)
-	}
-	if view.Coordinators = c.listCoordinators(); call.member != 0 && c.Node.MemberAddress != "" {
-		view.Coordinators = []string{c.Node.MemberAddress}
+	if view.Coordinators = v.peers.listCoordinators(); call.member != 0 && v.config.MemberAddress != "" {
+		view.Coordinators = []string{v.config.MemberAddress}
 	}
 	view.Tag += "." + digest.ComputeSHA256(fmt.Append(nil, slices.Sorted(slices.Values(view.Coordinators)))).String()[:8]
-	return view, content, err
+	return view, err
 }
 
 // newMembershipTask wakes the view requests when the coordinators change. A member whose only coordinator is replaced
@@ -116,7 +121,7 @@ func (c *coordinator) readView(call *apiCall) (view protocol.View, content unsig
 func (c *coordinator) newMembershipTask() task {
 	var previous []string
 	return task{name: "announce coordinators", getInterval: func() time.Duration { return membershipCheckInterval }, step: func(context.Context) error {
-		if current := c.listCoordinators(); !slices.Equal(current, previous) {
+		if current := c.peers.listCoordinators(); !slices.Equal(current, previous) {
 			previous = current
 			c.machine.wakeWatchers()
 		}
@@ -124,22 +129,35 @@ func (c *coordinator) newMembershipTask() task {
 	}}
 }
 
-func (c *coordinator) completeView(view protocol.View, content unsignedContent) (protocol.View, error) {
-	view.Caches = c.caches.assignCaches(view, c.Node.LinkMbit)
+func (v *viewService) completeView(view round.View) (_ protocol.View, err error) {
+	view.Caches = v.caches.assignCaches(view.View, v.config.LinkMbit)
 	if view.Member.ID != 0 {
-		view.Stores = c.stores.GetDirectory().ListUploadAddresses(view.Member.ID)
+		v.machine.readState(func(state *round.State) { view.Stores = state.Stores.ListUploadAddresses(view.Member.ID) })
 	}
-	if content.disclosure != nil {
-		signed, err := signMessage(c, *content.disclosure)
-		if err != nil {
-			return view, err
-		}
-		view.Disclosure = &signed
+	if view.UnsignedDisclosure != nil {
+		view.Disclosure, err = signMessage(v.keys, *view.UnsignedDisclosure)
 	}
-	if content.descriptor == nil {
-		return view, nil
+	if view.UnsignedDescriptor != nil && err == nil {
+		view.Descriptor, err = signMessage(v.keys, *view.UnsignedDescriptor)
 	}
-	signed, err := signMessage(c, *content.descriptor)
-	view.Descriptor = &signed
-	return view, err
+	return view.View, err
+}
+
+// encodeNewestExcerpt returns View.Excerpt, or nil if no round has just opened, or it would delay the view.
+func (v *viewService) encodeNewestExcerpt(call *apiCall, view protocol.View) []byte {
+	if call.member == 0 || !view.RoundOpen || view.Version == 0 || call.barrierTime > slowBarrierTime {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(call.request.Context(), excerptTimeout)
+	defer cancel()
+	stored, err := v.versions.readManifest(ctx, view.Run, view.Version)
+	if err != nil || !stored.Manifest.HasDelta() {
+		return nil
+	}
+	response, err := v.keys.signExcerpt(stored, call.member)
+	if err != nil {
+		return nil
+	}
+	content, _ := json.Marshal(response) // The member requests a missing excerpt.
+	return content
 }

@@ -9,7 +9,7 @@ import (
 	"sparsemerge/internal/format/weights"
 )
 
-// weightsCache is the replica's one copy of the active run's weights. Every replica keeps it current, to derive its own
+// weightsCache is the replica's one copy of a run's weights. Every replica keeps it current, to derive its own
 // checkpoints and keyframes and to publish at once if it becomes the leader. On the leader it can be one version ahead of the state.
 type weightsCache struct {
 	source model.Source
@@ -21,8 +21,7 @@ type weightsCache struct {
 
 // synchronizeWeights brings the cache to a published version. The caller holds the mutex.
 func (w *weightsCache) synchronizeWeights(ctx context.Context, run protocol.RunID, parameterCount int, version uint32) (err error) {
-	if w.model == nil || w.model.Run != run {
-		w.isUnconfirmed = false
+	if w.model == nil {
 		if w.model, err = model.NewModel(run, parameterCount); err != nil {
 			return err
 		}
@@ -42,7 +41,7 @@ func (w *weightsCache) synchronizeWeights(ctx context.Context, run protocol.RunI
 func (w *weightsCache) readVersion(ctx context.Context, run protocol.RunID, parameterCount int, version uint32, visit func(*model.Model) error) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.model != nil && w.model.Run == run && w.model.Valid && w.model.Version > version {
+	if w.model != nil && w.model.Valid && w.model.Version > version {
 		return nil
 	}
 	if err := w.synchronizeWeights(ctx, run, parameterCount, version); err != nil {
@@ -61,10 +60,4 @@ func (w *weightsCache) addSums(ctx context.Context, manifest protocol.Manifest, 
 	advance, err = weights.AddSums(w.model.Partitioning, w.model.Values, sums, manifest.GetFactor(), previousGrids, manifest.Preview.Grids)
 	w.isUnconfirmed, w.model.Valid, w.model.Version, w.model.Weights = true, err == nil, manifest.Version, advance.Weights
 	return advance, err
-}
-
-func (w *weightsCache) discardWeights() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.model = nil
 }

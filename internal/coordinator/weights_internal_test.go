@@ -27,7 +27,8 @@ func TestDamagedUnproposedCheckpointIsDiscarded(t *testing.T) {
 	})
 	require.NoError(t, err)
 	c.machine.state.Runs = []*round.Run{{Manifests: make([]digest.Digest, 2), Settings: protocol.GetDefaultRunSettings()}}
-	follower, built := c.newVersionFollower(), &derivedBlobs{node: c.node}
+	follower := newVersionFollower(newRunMachine(c.machine, c.machine.state.Runs[0]), &commandLog{machine: c.machine, node: c.node}, nil, nil)
+	built := &derivedBlobs{node: c.node}
 	require.NoError(t, buildCheckpoint(t.Context(), built, &model.Model{Version: 1, Values: []float32{1}}))
 	require.NoError(t, built.syncs.Wait())
 	name := built.command.AddCheckpoint.Checkpoint.Digest

@@ -116,7 +116,7 @@ func (c *testCluster) createRun(adjust func(*protocol.RunSettings)) {
 }
 
 func (c *testCluster) controlRun(action protocol.RunAction) {
-	_, err := c.Operator.ControlRun(c.t.Context(), action)
+	_, err := c.Operator.ControlRun(c.t.Context(), "", action)
 	require.NoError(c.t, err)
 }
 

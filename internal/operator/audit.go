@@ -17,11 +17,13 @@ type AuditFilter struct {
 	After      uint64
 	Event      string
 	MemberName string
+	// Run is a value of protocol.ParameterRun, except that an empty one selects all records.
+	Run string
 }
 
 // ReadAudit passes the selected records to visit, oldest first.
 func (o *Operator) ReadAudit(ctx context.Context, filter AuditFilter, visit func(AuditRecord) error) error {
-	status, err := o.Client.GetStatus(ctx)
+	status, err := o.Client.GetRunStatus(ctx, filter.Run)
 	if err != nil {
 		return err
 	}
@@ -31,12 +33,13 @@ func (o *Operator) ReadAudit(ctx context.Context, filter AuditFilter, visit func
 			return err
 		}
 	}
+	run, _ := status.GetSelectedRun()
 	names := make(map[uint32]string, len(status.Members))
 	for _, member := range status.Members {
 		names[member.ID] = member.Name
 	}
 	return o.Client.ReadAudit(ctx, filter.After, func(record protocol.AuditRecord) error {
-		if (filter.Event != "" && record.Event != filter.Event) || (filter.MemberName != "" && record.Member != selected.ID) {
+		if (filter.Event != "" && record.Event != filter.Event) || (filter.MemberName != "" && record.Member != selected.ID) || (filter.Run != "" && record.Run != run.ID) {
 			return nil
 		}
 		return visit(AuditRecord{AuditRecord: record, MemberName: names[record.Member]})

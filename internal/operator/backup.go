@@ -100,26 +100,37 @@ func (o *Operator) CreateBackup(ctx context.Context, directory string, waitTimeo
 // unpublished round. A cluster that cannot publish needs a backup most, so after timeout it returns the count of those updates.
 func (o *Operator) waitForSavedUpdates(ctx context.Context, timeout time.Duration) (unpublishedCount int, _ error) {
 	status, err := o.Client.GetStatus(ctx)
-	if err != nil || len(status.Runs) == 0 {
+	if err != nil {
 		return 0, err
 	}
-	run := status.Runs[len(status.Runs)-1]
+	start := time.Now()
+	for _, run := range status.ListRuns() {
+		count, err := o.waitForPublication(ctx, run, start, timeout)
+		if unpublishedCount += count; err != nil {
+			return 0, err
+		}
+	}
+	return unpublishedCount, nil
+}
+
+// waitForPublication is waitForSavedUpdates for one run, whose status is from start.
+func (o *Operator) waitForPublication(ctx context.Context, run protocol.RunStatus, start time.Time, timeout time.Duration) (unpublishedCount int, _ error) {
 	if run.Round == nil || run.Round.SavedCount == 0 {
 		return 0, nil
 	}
 	remaining := protocol.ConvertSeconds(max(0, run.Round.Descriptor.DeadlineSeconds-run.Round.ElapsedSeconds))
-	slog.Info("waiting for the publication of the saved updates", "round", run.Version+1, "deadline_in", remaining.Round(time.Second))
-	for start := time.Now(); time.Since(start) < cmp.Or(timeout, remaining+publicationTimeout); {
-		if !wait.SleepForDuration(ctx, publicationPollInterval) {
-			return 0, context.Cause(ctx)
-		}
+	slog.Info("waiting for the publication of the saved updates", "run", run.Name, "round", run.Version+1, "deadline_in", remaining.Round(time.Second))
+	for wait.SleepForDuration(ctx, publicationPollInterval) {
 		pollContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		current, err := o.FindRun(pollContext, run.ID.String())
 		if cancel(); err != nil || current.Version > run.Version {
 			return 0, err
 		}
+		if time.Since(start) >= cmp.Or(timeout, remaining+publicationTimeout) {
+			return run.Round.SavedCount, nil
+		}
 	}
-	return run.Round.SavedCount, nil
+	return 0, context.Cause(ctx)
 }
 
 // downloadBackup starts again with a newer state if the replica that keeps the blobs is lost. It fails once as many

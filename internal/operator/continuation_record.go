@@ -8,27 +8,30 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
 )
 
-const (
-	// continuationFile exists in the cluster directory from the start of a `run continue` until it has reported its run.
-	continuationFile          = "unconfirmed-continuation.json"
-	continuationFormatVersion = 1
-)
+const continuationFormatVersion = 1
 
 type continuationRecord struct {
 	FormatVersion int            `json:"format_version"`
 	Previous      protocol.RunID `json:"previous"`
 }
 
+// getContinuationPath returns the file that exists from the start of a `run continue` of an experiment, or of production,
+// until that has reported its run.
+func (o *Operator) getContinuationPath(experiment string) string {
+	return filepath.Join(o.Directory, strings.TrimSuffix("unconfirmed-continuation."+experiment, ".")+".json")
+}
+
 // RecordContinuation notes that previous is about to be continued.
-func (o *Operator) RecordContinuation(previous protocol.RunID) {
+func (o *Operator) RecordContinuation(experiment string, previous protocol.RunID) {
 	content, err := json.Marshal(continuationRecord{FormatVersion: continuationFormatVersion, Previous: previous})
 	if err == nil {
-		err = durable.WriteFile(filepath.Join(o.Directory, continuationFile), content)
+		err = durable.WriteFile(o.getContinuationPath(experiment), content)
 	}
 	if err != nil {
 		slog.Warn("if this command fails, check `sparsemerge run list` before you repeat it", "error", err)
@@ -36,8 +39,8 @@ func (o *Operator) RecordContinuation(previous protocol.RunID) {
 }
 
 // ClearContinuation notes that the operator knows the newest run.
-func (o *Operator) ClearContinuation() error {
-	path := filepath.Join(o.Directory, continuationFile)
+func (o *Operator) ClearContinuation(experiment string) error {
+	path := o.getContinuationPath(experiment)
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -46,15 +49,15 @@ func (o *Operator) ClearContinuation() error {
 
 // FindUnconfirmedContinuation returns the newest run if a `run continue` created it but could not report it, and selected
 // is the one that it continues, or that run while it is active. Otherwise it returns nil.
-func (o *Operator) FindUnconfirmedContinuation(ctx context.Context, selected protocol.RunID) (*protocol.RunStatus, error) {
-	record, err := durable.ReadIndexFile[continuationRecord](filepath.Join(o.Directory, continuationFile), "sparsemerge run continue", continuationFormatVersion)
+func (o *Operator) FindUnconfirmedContinuation(ctx context.Context, experiment string, selected protocol.RunID) (*protocol.RunStatus, error) {
+	record, err := durable.ReadIndexFile[continuationRecord](o.getContinuationPath(experiment), "sparsemerge run continue", continuationFormatVersion)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	status, err := o.Client.GetStatus(ctx)
+	status, err := o.Client.GetRunStatus(ctx, experiment)
 	if err != nil || len(status.Runs) < 2 || status.Runs[len(status.Runs)-2].ID != record.Previous {
 		return nil, err
 	}

@@ -91,6 +91,11 @@ func (e *Evaluator) followUntilError(ctx context.Context) (err error) {
 	if e.curve, err = e.readCurve(e.Run); err != nil {
 		return err
 	}
+	run, err := e.FindRun(ctx, e.Run.String())
+	if err != nil {
+		return err
+	}
+	viewer := e.Client.SelectExperiment(run.Experiment)
 	source, err := e.openRun(ctx, e.Run)
 	if err != nil {
 		return err
@@ -101,10 +106,11 @@ func (e *Evaluator) followUntilError(ctx context.Context) (err error) {
 	// candidates are the versions after the last evaluated one. Version 0 has no audit record.
 	candidates, auditSequence := []health.CurvePoint{{}}, uint64(0)
 	for tag := ""; ; {
-		view, err := e.Client.GetView(ctx, tag)
+		view, err := viewer.GetView(ctx, tag)
 		if err != nil {
 			return err
 		}
+		viewer.SetCoordinators(view.Coordinators)
 		e.Client.SetCoordinators(view.Coordinators)
 		if err := e.Client.ReadRemainingAudit(ctx, auditSequence, func(record protocol.AuditRecord) error {
 			if auditSequence = record.Sequence; record.Event == protocol.EventPublished && record.Run == e.Run {

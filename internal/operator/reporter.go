@@ -28,9 +28,9 @@ func (o *Operator) NewReporter() *Reporter {
 	return &Reporter{operator: o}
 }
 
-// GetReport returns the status with its warnings. If no quorum answers before ctx ends, it returns that error together
+// GetReport returns the status of the run that selector names, with its warnings. If no quorum answers before ctx ends, it returns that error together
 // with a report of what each replica knows by itself. After any other error, the report is nil.
-func (r *Reporter) GetReport(ctx context.Context) (*health.Report, error) {
+func (r *Reporter) GetReport(ctx context.Context, selector string) (*health.Report, error) {
 	cluster, err := provision.LoadCluster(r.operator.Directory)
 	if err != nil {
 		return nil, err
@@ -40,7 +40,7 @@ func (r *Reporter) GetReport(ctx context.Context) (*health.Report, error) {
 		cluster.Coordinators = *voters
 		addresses = slices.Compact(slices.Sorted(slices.Values(append(addresses, cluster.ListCoordinators()...))))
 	}
-	status, err := r.getFirstStatus(ctx, addresses)
+	status, err := r.getFirstStatus(ctx, addresses, selector)
 	if err != nil && protocol.IsConclusive(err) {
 		return nil, err
 	}
@@ -63,8 +63,8 @@ func (r *Reporter) GetReport(ctx context.Context) (*health.Report, error) {
 	for _, aggregator := range cluster.Aggregators {
 		observation.AggregatorAddresses = append(observation.AggregatorAddresses, aggregator.Address)
 	}
-	if len(status.Runs) > 0 {
-		stored, err := r.operator.readCurve(status.Runs[len(status.Runs)-1].ID)
+	if run, exists := status.GetSelectedRun(); exists {
+		stored, err := r.operator.readCurve(run.ID)
 		observation.Curve, observation.CurveError = stored.Curve, err
 	}
 	return new(health.NewReport(observation)), err
@@ -89,7 +89,7 @@ func (r *Reporter) listPartitionedReplicas(ctx context.Context, replicas []proto
 }
 
 // getFirstStatus asks all addresses at once, so that a hung coordinator does not delay the answer.
-func (r *Reporter) getFirstStatus(ctx context.Context, addresses []string) (_ protocol.Status, err error) {
+func (r *Reporter) getFirstStatus(ctx context.Context, addresses []string, selector string) (_ protocol.Status, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -99,7 +99,7 @@ func (r *Reporter) getFirstStatus(ctx context.Context, addresses []string) (_ pr
 	answers := make(chan answer, len(addresses))
 	for _, address := range addresses {
 		go func() {
-			status, err := r.operator.Client.SelectReplica(address, attemptLimit).GetStatus(ctx)
+			status, err := r.operator.Client.SelectReplica(address, attemptLimit).GetRunStatus(ctx, selector)
 			answers <- answer{status, err}
 		}()
 	}

@@ -8,12 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
-	"strings"
 	"time"
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/coordinator/health"
+	"sparsemerge/internal/format/adapter"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
@@ -63,34 +62,64 @@ func getRefusalMessage(err error) string {
 	return err.Error()
 }
 
-// CreateRun starts a run whose version 0 is values. attachments are the files that specification names: its coordinate map.
+// CreateRun starts a production run with every member. attachments are the files that specification names: its coordinate map.
 func (o *Operator) CreateRun(ctx context.Context, name string, settings protocol.RunSettings, specification protocol.Specification, values []float32, attachments ...[]byte) (protocol.RunID, error) {
-	encodedSpecification, err := json.Marshal(specification)
+	initial := adapter.Version{Specification: specification, Values: values}
+	if len(attachments) > 0 {
+		initial.CoordinateMap = attachments[0]
+	}
+	return o.SubmitRun(ctx, protocol.RunRequest{Run: protocol.NewRunID(), Name: name, Settings: settings}, initial)
+}
+
+// SubmitRun starts the run of request, whose version 0 is initial. It sets the request's digests.
+func (o *Operator) SubmitRun(ctx context.Context, request protocol.RunRequest, initial adapter.Version) (protocol.RunID, error) {
+	encodedSpecification, err := json.Marshal(initial.Specification)
 	if err != nil {
 		return protocol.RunID{}, fmt.Errorf("encode specification: %w", err)
 	}
-	checkpoint := bytes.NewBuffer(make([]byte, 0, weights.GetCheckpointSize(len(values))))
-	if err := weights.WriteCheckpoint(checkpoint, values); err != nil {
+	checkpoint := bytes.NewBuffer(make([]byte, 0, weights.GetCheckpointSize(len(initial.Values))))
+	if err := weights.WriteCheckpoint(checkpoint, initial.Values); err != nil {
 		return protocol.RunID{}, err
 	}
 	specificationBlob, checkpointBlob := stageBlob(encodedSpecification), stageBlob(checkpoint.Bytes())
-	request := protocol.RunRequest{
-		Run: protocol.NewRunID(), Name: name, Settings: settings, Specification: specificationBlob.Digest, Checkpoint: checkpointBlob.Digest,
-	}
+	request.Specification, request.Checkpoint = specificationBlob.Digest, checkpointBlob.Digest
 	blobs := []client.StagedBlob{specificationBlob, checkpointBlob}
-	for _, content := range attachments {
-		if len(content) > 0 {
-			blobs = append(blobs, stageBlob(content))
-		}
+	if len(initial.CoordinateMap) > 0 {
+		blobs = append(blobs, stageBlob(initial.CoordinateMap))
 	}
 	return request.Run, o.Client.CreateRun(ctx, request, blobs...)
 }
 
+// CheckRunRequest returns the refusals of request that the status shows, before any upload or change.
+func (o *Operator) CheckRunRequest(ctx context.Context, request protocol.RunRequest) error {
+	if err := request.ValidateFields(); err != nil {
+		return errors.New(getRefusalMessage(err))
+	}
+	status, err := o.Client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if status.OtherRuns == nil && (request.IsExperiment || len(request.Members) > 0) { // They would start a production run with every member.
+		return errors.New("--experiment and --members need coordinators of release 0.6.0 or later; upgrade them")
+	}
+	for _, run := range status.ListRuns() {
+		if !run.IsArchived && run.Name == request.Name && run.Experiment != request.GetExperiment() {
+			return protocol.NewNameConflict(request.Name)
+		}
+	}
+	for _, name := range request.Members {
+		if _, err := findMember(status.Members, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // WaitForLastResult logs the wait that the creation of a run would otherwise make silently, and that an interruption would
 // restart. It ignores errors, because the cluster enforces the wait.
-func (o *Operator) WaitForLastResult(ctx context.Context) {
+func (o *Operator) WaitForLastResult(ctx context.Context, experiment string) {
 	const logDelay = time.Second
-	run, err := o.FindRun(ctx, "")
+	run, err := o.FindRun(ctx, experiment)
 	if err != nil || run.State != protocol.RunFinished {
 		return
 	}
@@ -109,10 +138,10 @@ type StartChoice struct {
 	Objective string
 }
 
-// ContinueRun finishes previous unless it has ended, and starts a run whose version 0 is exactly the returned source.Version.
+// ContinueRun finishes previous unless it has ended, and starts the run of request, whose version 0 is exactly the returned source.Version.
 // source.IsUndecided is true if that is the fallback of an undecided result.
-func (o *Operator) ContinueRun(ctx context.Context, previous protocol.RunID, start StartChoice, name string, settings protocol.RunSettings) (id protocol.RunID, source protocol.RunResult, err error) {
-	if err := o.checkContinuation(ctx, previous, name); err != nil { // Stopping a run cannot be undone.
+func (o *Operator) ContinueRun(ctx context.Context, previous protocol.RunID, start StartChoice, request protocol.RunRequest) (id protocol.RunID, source protocol.RunResult, err error) {
+	if err := o.checkContinuation(ctx, previous, request); err != nil { // Stopping a run cannot be undone.
 		return id, source, err
 	}
 	if start.Version != nil {
@@ -120,12 +149,12 @@ func (o *Operator) ContinueRun(ctx context.Context, previous protocol.RunID, sta
 			return id, source, err
 		}
 	}
-	o.RecordContinuation(previous)
+	o.RecordContinuation(request.GetExperiment(), previous)
 	if err := o.Client.ControlRun(ctx, previous, protocol.ActionStop); err != nil {
 		return id, source, err
 	}
 	if source, err = o.selectSource(ctx, previous, start); err == nil {
-		id, err = o.createRunFromVersion(ctx, previous, source.Version, name, start.Objective, settings)
+		id, err = o.createRunFromVersion(ctx, previous, source.Version, start.Objective, request)
 	}
 	if err != nil {
 		// Without --run, a repetition would stop the new run if that was created.
@@ -135,26 +164,14 @@ func (o *Operator) ContinueRun(ctx context.Context, previous protocol.RunID, sta
 }
 
 // checkContinuation returns the refusal that the cluster would give after the stop of previous, and changes no run.
-func (o *Operator) checkContinuation(ctx context.Context, previous protocol.RunID, name string) error {
-	run, err := o.FindRun(ctx, previous.String())
-	if err = cmp.Or(protocol.ValidateName(name), err); err != nil {
+func (o *Operator) checkContinuation(ctx context.Context, previous protocol.RunID, request protocol.RunRequest) error {
+	if err := o.CheckRunRequest(ctx, request); err != nil {
 		return err
 	}
-	newest, err := o.FindRun(ctx, "")
-	if err != nil {
-		return err
+	newest, err := o.FindRun(ctx, request.GetExperiment())
+	if err == nil && newest.ID != previous && !HasEnded(newest) {
+		return protocol.NewRefusal(protocol.CodeConflict, "the newer run %q (%s) is %s; stop it with `sparsemerge run stop --run %[2]s` first", newest.Name, newest.ID, newest.State)
 	}
-	if newest.ID != previous && !HasEnded(newest) {
-		return protocol.NewRefusal(protocol.CodeConflict, "the newer run %q (%s) is %s; stop it with `sparsemerge run stop` first", newest.Name, newest.ID, newest.State)
-	}
-	// An update without a change needs the same state format as the creation of a run. Only an upgraded replica refuses it.
-	for _, address := range o.Client.GetCoordinators() {
-		err := o.Client.SelectReplica(address, 1).UpdateRun(ctx, previous, protocol.RunUpdate{Previous: run.Settings, Settings: run.Settings})
-		if protocol.GetCode(err) == protocol.CodeConflict {
-			return err
-		}
-	}
-	_, err = o.Client.WaitForResult(ctx, previous) // Releases before 0.4.0 do not have this route.
 	return err
 }
 
@@ -177,7 +194,7 @@ func (o *Operator) selectSource(ctx context.Context, previous protocol.RunID, st
 	return source, err
 }
 
-func (o *Operator) createRunFromVersion(ctx context.Context, previous protocol.RunID, version uint32, name, objective string, settings protocol.RunSettings) (protocol.RunID, error) {
+func (o *Operator) createRunFromVersion(ctx context.Context, previous protocol.RunID, version uint32, objective string, request protocol.RunRequest) (protocol.RunID, error) {
 	source, err := o.openRun(ctx, previous)
 	if err != nil {
 		return protocol.RunID{}, err
@@ -189,7 +206,7 @@ func (o *Operator) createRunFromVersion(ctx context.Context, previous protocol.R
 	if err != nil {
 		return protocol.RunID{}, err
 	}
-	return o.CreateRun(ctx, name, settings, initial.Specification, initial.Values, initial.CoordinateMap)
+	return o.SubmitRun(ctx, request, initial)
 }
 
 func stageBlob(content []byte) client.StagedBlob {
@@ -197,27 +214,22 @@ func stageBlob(content []byte) client.StagedBlob {
 	return client.StagedBlob{BlobReference: reference, Content: bytes.NewReader(content)}
 }
 
-// FindRun returns the newest run whose name is selector or whose id starts with it. An empty selector matches any run.
+// FindRun returns the newest run whose name is selector or whose id starts with it. An empty selector means the production run.
 func (o *Operator) FindRun(ctx context.Context, selector string) (protocol.RunStatus, error) {
-	const minimumPrefixLength = 8
-	status, err := o.Client.GetStatus(ctx)
-	if err != nil {
-		return protocol.RunStatus{}, err
+	status, err := o.Client.GetRunStatus(ctx, selector)
+	switch run, exists := status.GetSelectedRun(); {
+	case err != nil || exists:
+		return run, err
+	case len(status.OtherRuns) > 0:
+		return run, protocol.NewRefusal(protocol.CodeNotFound, "the cluster has no production run; select an experiment of `sparsemerge run list` with --run")
+	default:
+		return run, protocol.NewRefusal(protocol.CodeNotFound, "the cluster has no run; start one with `sparsemerge run create`")
 	}
-	if len(status.Runs) == 0 {
-		return protocol.RunStatus{}, protocol.NewRefusal(protocol.CodeNotFound, "the cluster has no run; start one with `sparsemerge run create`")
-	}
-	for _, run := range slices.Backward(status.Runs) {
-		if selector == "" || run.Name == selector || (len(selector) >= minimumPrefixLength && strings.HasPrefix(run.ID.String(), selector)) {
-			return run, nil
-		}
-	}
-	return protocol.RunStatus{}, protocol.NewRefusal(protocol.CodeNotFound, "no run has the name or id %q; see `sparsemerge run list`", selector)
 }
 
-// ControlRun applies action to the newest run and returns the run's status once the action has had its effect.
-func (o *Operator) ControlRun(ctx context.Context, action protocol.RunAction) (protocol.RunStatus, error) {
-	run, err := o.FindRun(ctx, "")
+// ControlRun applies action to the selected run and returns the run's status once the action has had its effect.
+func (o *Operator) ControlRun(ctx context.Context, selector string, action protocol.RunAction) (protocol.RunStatus, error) {
+	run, err := o.FindRun(ctx, selector)
 	if err != nil {
 		return run, err
 	}
@@ -241,15 +253,11 @@ func (o *Operator) WaitForRun(ctx context.Context, id protocol.RunID) (run proto
 	const openingTimeout = 3 * time.Second
 	start := time.Now()
 	err = waitUntilSuccess(ctx, func() error {
-		status, err := o.Client.GetStatus(ctx)
+		status, err := o.Client.GetRunStatus(ctx, id.String())
 		if err != nil {
 			return err
 		}
-		index := slices.IndexFunc(status.Runs, func(candidate protocol.RunStatus) bool { return candidate.ID == id })
-		if index < 0 {
-			return fmt.Errorf("run %s does not exist", id)
-		}
-		run = status.Runs[index]
+		run, _ = status.GetSelectedRun()
 		isOpening := run.State == protocol.RunWaiting && health.DescribeMissingMembers(status) == "" && time.Since(start) < openingTimeout
 		if run.State == protocol.RunStopping || isOpening {
 			return fmt.Errorf("run %q is still %s", run.Name, run.State)

@@ -115,7 +115,7 @@ func (c *testCluster) sendAssignments(firstRound uint32, payloads ...placement.P
 	for _, store := range c.stores {
 		name := store.config.Credentials.Name
 		store.ApplyAssignment(placement.Assignment{
-			Store: name, Directory: c.directory, Run: testRun, Payloads: c.directory.AssignPayloads(payloads)[name],
+			Store: name, Directory: c.directory, Payloads: map[protocol.RunID][]placement.Payload{testRun: c.directory.AssignPayloads(payloads)[name]},
 			Retention: placement.Retention{{Run: testRun, First: firstRound, Last: math.MaxUint32}},
 		})
 	}

@@ -71,9 +71,11 @@ func (i *Intake) ReceiveUpdate(writer http.ResponseWriter, request *http.Request
 		MemberKey: i.store.config.Credentials.IdentifyPeer(request.TLS).MemberKey, ProtocolLevel: request.Header.Get(protocol.HeaderProtocol),
 		HasHeartbeats: httpserver.RequestsHeartbeat(request), Size: request.ContentLength,
 	}}
+	var run protocol.RunID
+	_ = run.UnmarshalText([]byte(request.PathValue("run"))) // The coordinator refuses a malformed id.
 	var err error
 	interruptRead := func() { _ = http.NewResponseController(writer).SetReadDeadline(time.Now()) } // It fails only on a closed connection.
-	if r.slot, err = i.slots.acquireSlot(request.Context(), string(r.upload.MemberKey), interruptRead); err != nil {
+	if r.slot, err = i.slots.acquireSlot(request.Context(), string(run[:])+string(r.upload.MemberKey), interruptRead); err != nil {
 		return nil, err
 	}
 	defer r.slot.releaseSlot()

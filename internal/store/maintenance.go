@@ -69,9 +69,11 @@ func (s *Store) addAssignedPayloads(assignment placement.Assignment) {
 		s.directory = assignment.Directory
 		s.directoryChanges.NotifySubscribers()
 	}
-	for _, payload := range assignment.Payloads {
-		if s.assigned[payload.Digest] == nil {
-			s.assigned[payload.Digest] = &assignedPayload{Payload: payload, run: assignment.Run, assignmentTime: time.Now(), isNew: assignment.IsIncremental}
+	for run, payloads := range assignment.Payloads {
+		for _, payload := range payloads {
+			if s.assigned[payload.Digest] == nil {
+				s.assigned[payload.Digest] = &assignedPayload{Payload: payload, run: run, assignmentTime: time.Now(), isNew: assignment.IsIncremental}
+			}
 		}
 	}
 }
@@ -125,7 +127,7 @@ func (s *Store) listAbsentPayloads() (absent []*assignedPayload) {
 }
 
 func (s *Store) isArriving(payload *assignedPayload) bool {
-	return s.arrivingCounts[updateKey{payload.Round, payload.Member}] > 0 && time.Since(payload.assignmentTime) < arrivalTimeout
+	return s.arrivingCounts[updateKey{payload.run, payload.Round, payload.Member}] > 0 && time.Since(payload.assignmentTime) < arrivalTimeout
 }
 
 // RunTasks repairs, deletes and verifies payloads until ctx ends.

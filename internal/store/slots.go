@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// uploadSlots admits one upload at a time for each member key. The zero value is ready for use.
+// uploadSlots admits one upload at a time for each pair of a run and a member key. The zero value is ready for use.
 type uploadSlots struct {
 	mutex sync.Mutex
 	byKey map[string]*uploadSlot

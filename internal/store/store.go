@@ -71,7 +71,10 @@ type record struct {
 	unpin func()
 }
 
-type updateKey struct{ round, member uint32 }
+type updateKey struct {
+	run           protocol.RunID
+	round, member uint32
+}
 
 // OpenStore loads the payloads of this cluster. The caller serves NewHandler and calls RunTasks.
 func OpenStore(config Config) (*Store, error) {
@@ -116,7 +119,7 @@ func (s *Store) writePayload(source io.Reader, size int64) error {
 	if err != nil {
 		return err
 	}
-	key := updateKey{header.Round, header.Member}
+	key := updateKey{header.Run, header.Round, header.Member}
 	s.addArrivingCount(key, 1)
 	defer s.addArrivingCount(key, -1)
 

@@ -206,7 +206,7 @@ func TestStalledTransferHidesNoMissingPayload(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	payload, _ := c.saveUpdate(1, 0)
 	remaining := c.stores[1]
-	remaining.addArrivingCount(updateKey{payload.Round, payload.Member}, 1)
+	remaining.addArrivingCount(updateKey{testRun, payload.Round, payload.Member}, 1)
 	c.directory = c.directory.PlanRemoval("aggregator-0")
 	c.sendAssignments(1, payload)
 	require.Equal(t, 1, remaining.GetReport().MissingCount)

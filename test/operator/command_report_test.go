@@ -26,7 +26,7 @@ func TestRepeatedContinueStartsNoFurtherRun(t *testing.T) {
 	c.writeAdapter("initial")
 	first := c.createRun("initial")
 	second := runJSON[protocol.RunStatus](c.shell, "run", "continue", "--rounds", "40")
-	c.cluster.Operator.RecordContinuation(first.ID) // as if the command had ended before its report
+	c.cluster.Operator.RecordContinuation("", first.ID) // as if the command had ended before its report
 
 	repeated := runJSON[protocol.RunStatus](c.shell, "run", "continue", "--rounds", "40")
 	require.Equal(t, second.ID, repeated.ID)
@@ -40,7 +40,7 @@ func TestRepeatedContinueWithRunFlagReportsTheCreatedRun(t *testing.T) {
 	c.writeAdapter("initial")
 	first := c.createRun("initial")
 	second := runJSON[protocol.RunStatus](c.shell, "run", "continue", "--rounds", "40")
-	c.cluster.Operator.RecordContinuation(first.ID) // as if the command had ended before its report
+	c.cluster.Operator.RecordContinuation("", first.ID) // as if the command had ended before its report
 
 	c.expectError(4, "run stop", "run", "continue", "--rounds", "50", "--run", first.ID.String())
 	require.Equal(t, second.ID, runJSON[protocol.RunStatus](c.shell, "run", "continue", "--rounds", "40", "--run", first.ID.String()).ID)
@@ -53,7 +53,7 @@ func TestRepeatedContinueReportsTheCreatedRunAfterItsEnd(t *testing.T) {
 	first := c.createRun("initial")
 	second := runJSON[protocol.RunStatus](c.shell, "run", "continue")
 	c.runCommand("run", "stop")
-	c.cluster.Operator.RecordContinuation(first.ID)
+	c.cluster.Operator.RecordContinuation("", first.ID)
 	require.Equal(t, second.ID, runJSON[protocol.RunStatus](c.shell, "run", "continue", "--run", first.ID.String()).ID)
 }
 

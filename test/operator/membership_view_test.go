@@ -57,7 +57,7 @@ func TestUnconfirmedContinuationDoesNotAnswerALaterCommand(t *testing.T) {
 		"run update": func() { c.runCommand("run", "update", "--set", "deadline_seconds=500") },
 		"run resume": func() { c.runCommand("run", "resume") },
 	} {
-		c.cluster.Operator.RecordContinuation(previous.ID)
+		c.cluster.Operator.RecordContinuation("", previous.ID)
 		changeRun()
 		previous, current = current, runJSON[protocol.RunStatus](c.shell, "run", "continue")
 		require.NotEqual(t, previous.ID, current.ID, name)

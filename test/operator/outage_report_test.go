@@ -92,7 +92,7 @@ func TestStatusFromTheLeaderReportsABlockedFollowerLink(t *testing.T) {
 	source, target, _ := blockFollowerLink(t, cluster)
 	require.NoError(t, cluster.Operator.Client.SelectReplica(source.Address, 60).CheckReadiness(t.Context()))
 	leaderIndex := slices.IndexFunc(cluster.Coordinators, func(node *localcluster.Node) bool { return node != source && node != target })
-	report, err := newObserver(cluster, cluster.Coordinators[leaderIndex].Address).NewReporter().GetReport(t.Context())
+	report, err := newObserver(cluster, cluster.Coordinators[leaderIndex].Address).NewReporter().GetReport(t.Context(), "")
 	require.NoError(t, err)
 	require.Contains(t, listWarnings(*report), target.Address+" is running, but another coordinator cannot reach it")
 }
@@ -105,13 +105,13 @@ func TestStatusReportsAnAggregatorThatReachesOnlySomeCoordinators(t *testing.T) 
 	repairLink := blockLink(t, cluster.Aggregators[0], cluster.Coordinators[leader%3])
 	reporter := cluster.Operator.NewReporter()
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
-		report, err := reporter.GetReport(t.Context())
+		report, err := reporter.GetReport(t.Context(), "")
 		require.NoError(collector, err)
 		require.Contains(collector, listWarnings(*report), fmt.Sprintf("does not reach coordinators [%d]", leader%3+1))
 	}, waitTimeout, 100*time.Millisecond)
 	repairLink()
 	require.NoError(t, cluster.Operator.WaitUntilHealthy(t.Context()))
-	report, err := reporter.GetReport(t.Context())
+	report, err := reporter.GetReport(t.Context(), "")
 	require.NoError(t, err)
 	require.Empty(t, report.Warnings)
 }
@@ -123,7 +123,7 @@ func TestStatusDistinguishesABlockedLinkFromALostCoordinator(t *testing.T) {
 	observer := newObserver(cluster, source.Address)
 	waitForWarning := func(expected string) {
 		require.EventuallyWithT(t, func(collector *assert.CollectT) {
-			report, err := observer.NewReporter().GetReport(t.Context())
+			report, err := observer.NewReporter().GetReport(t.Context(), "")
 			require.NoError(collector, err)
 			require.Len(collector, report.Warnings, 1)
 			require.Contains(collector, report.Warnings[0].Message, expected)

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/coordinator/health"
+	"sparsemerge/internal/format/protocol"
 )
 
 const (
@@ -38,8 +39,8 @@ var assets embed.FS
 
 var fileNamePattern = regexp.MustCompile(`^([a-z-]+\.[a-z]+)?$`)
 
-// ReportSource returns the cluster's report. It returns a report together with an error if the cluster has no quorum.
-type ReportSource func(context.Context) (*health.Report, error)
+// ReportSource returns the report of the run that selector names. It returns a report together with an error if the cluster has no quorum.
+type ReportSource func(ctx context.Context, selector string) (*health.Report, error)
 
 // Server serves the status page to whoever knows its URL.
 type Server struct {
@@ -89,7 +90,7 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 func (s *Server) serveReport(writer http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithTimeout(request.Context(), quorumTimeout)
 	defer cancel()
-	report, err := s.getReport(ctx)
+	report, err := s.getReport(ctx, request.URL.Query().Get(protocol.ParameterRun))
 	if report == nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return

@@ -28,7 +28,7 @@ func startFakeCluster(t *testing.T, status protocol.Status) *fakeCluster {
 	t.Helper()
 	cluster := new(fakeCluster)
 	cluster.setStatus(status, true)
-	server, err := NewServer(0, func(context.Context) (*health.Report, error) {
+	server, err := NewServer(0, func(context.Context, string) (*health.Report, error) {
 		if observation := cluster.observation.Load(); observation != nil {
 			return new(health.NewReport(*observation)), nil
 		}

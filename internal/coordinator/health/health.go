@@ -44,7 +44,7 @@ type Report struct {
 	Time      time.Time `json:"time"`
 	HasQuorum bool      `json:"has_quorum"`
 	Warnings  []Warning `json:"warnings"`
-	// Evaluation is present once sparsemerge-evaluate has measured the newest run.
+	// Evaluation is present once sparsemerge-evaluate has measured the selected run.
 	Evaluation *CurveReport `json:"evaluation,omitempty"`
 }
 
@@ -60,7 +60,7 @@ type Observation struct {
 	// OperatorCertificateExpiry is that of the certificate that has read the status. ClientRole is its role, by default the operator's.
 	OperatorCertificateExpiry time.Time
 	ClientRole                string
-	// Curve is that of the newest run, unless reading it failed with CurveError.
+	// Curve is that of the selected run, unless reading it failed with CurveError.
 	Curve      Curve
 	CurveError error
 }
@@ -94,11 +94,8 @@ func NewReport(observation Observation) Report {
 	if err := observation.CurveError; err != nil {
 		report.addWarning("evaluation_unreadable", SeverityWarning, "%s", escapeBackticks(err.Error()))
 	} else if len(observation.Curve.Points) > 0 {
-		var trainedSeconds float64
-		if len(report.Runs) > 0 {
-			trainedSeconds = report.Runs[len(report.Runs)-1].TrainedSeconds
-		}
-		report.Evaluation = new(observation.Curve.AssessTrendAt(trainedSeconds))
+		run, _ := report.GetSelectedRun()
+		report.Evaluation = new(observation.Curve.AssessTrendAt(run.TrainedSeconds))
 	}
 	return report
 }
@@ -204,7 +201,8 @@ func escapeBackticks(text string) string {
 }
 
 func (r *Report) addWarning(code string, severity Severity, format string, arguments ...any) {
-	parts := strings.Split(fmt.Sprintf(format, arguments...), "`")
+	run, _ := r.GetSelectedRun()
+	parts := strings.Split(SelectRunInCommands(fmt.Sprintf(format, arguments...), run.Experiment), "`")
 	for index, part := range parts {
 		parts[index] = strings.ReplaceAll(part, escapedBacktick, "`")
 	}

@@ -22,7 +22,9 @@ func AnnotateMembers(members []protocol.MemberStatus, now time.Time) []protocol.
 	annotated := make([]protocol.MemberStatus, len(members))
 	for index, member := range members {
 		member.DisplayState, member.OutOfContact = string(member.State), isOutOfContact(member)
-		if member.State == protocol.MemberActive && member.Away {
+		if member.State == protocol.MemberActive && member.IsOutsideRun {
+			member.DisplayState = "not in the run"
+		} else if member.State == protocol.MemberActive && member.Away {
 			member.DisplayState = "away"
 		} else if member.State == protocol.MemberActive && member.Withdrawn {
 			member.DisplayState = "withdrawn"
@@ -75,6 +77,8 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 		notes = append(notes, "joined, not connected yet")
 	case member.RequiredLinkMbit > 0:
 		notes = append(notes, fmt.Sprintf("reports a link that needs slowest_link_mbit = %g", member.RequiredLinkMbit))
+	case member.IdleReason != "":
+		notes = append(notes, `not training: "`+member.IdleReason+`"`)
 	case member.Weight > 0 && member.Readiness == protocol.ReadinessIdle:
 		notes = append(notes, "not training")
 	case isTooLate(member):
@@ -104,7 +108,8 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 func (r *Report) checkMembers() {
 	var expired, screened, suspended, late []string
 	var requiredLinks []float64
-	isPaused := len(r.Runs) > 0 && r.Runs[len(r.Runs)-1].State == protocol.RunPaused // Nobody then has a weight.
+	run, _ := r.GetSelectedRun()
+	isPaused := run.State == protocol.RunPaused // Nobody then has a weight.
 	for _, member := range r.Members {
 		switch {
 		case member.State == protocol.MemberInvited && member.InvitationExpiry.Before(r.Time):

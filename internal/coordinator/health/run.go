@@ -3,6 +3,7 @@ package health
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"sparsemerge/internal/format/protocol"
@@ -12,10 +13,15 @@ import (
 const trainerStartSeconds = 15
 
 func (r *Report) checkRun() {
-	if len(r.Runs) == 0 {
+	for _, other := range r.OtherRuns {
+		if regression := other.LossRegression; regression != nil && other.State == protocol.RunPaused && regression.CausedPause {
+			r.addWarning("other_run_paused", SeverityWarning, "run %s has paused itself; see `sparsemerge status --run %s`", formatNames([]string{other.Name}), other.ID)
+		}
+	}
+	run, exists := r.GetSelectedRun()
+	if !exists || run.IsArchived {
 		return
 	}
-	run := r.Runs[len(r.Runs)-1]
 	if regression := run.LossRegression; regression != nil {
 		remedy := fmt.Sprintf("`sparsemerge run continue` starts a new run from version %d", run.ResultVersion)
 		if run.ResultVersion == run.Version {
@@ -87,15 +93,12 @@ func (r *Report) checkTrainers(run protocol.RunStatus) {
 		trainerCount, round.Descriptor.RosterCount, consequence, formatNames(idle))
 }
 
-// DescribeMissingMembers says how many more active members the newest run needs, and what to do. It returns "" if it needs none.
+// DescribeMissingMembers says how many more active members the selected run needs, and what to do. It returns "" if it needs none.
 func DescribeMissingMembers(status protocol.Status) string {
-	if len(status.Runs) == 0 {
-		return ""
-	}
-	run := status.Runs[len(status.Runs)-1]
+	run, _ := status.GetSelectedRun()
 	activeCount, awayCount := 0, 0
 	for _, member := range status.Members {
-		if member.State == protocol.MemberActive && !member.Withdrawn {
+		if member.State == protocol.MemberActive && !member.Withdrawn && !member.IsOutsideRun {
 			activeCount++
 		} else if member.State == protocol.MemberActive && member.Away {
 			awayCount++
@@ -120,6 +123,16 @@ func DescribeMissingMembers(status protocol.Status) string {
 			count, minimum, DescribeDisclosure(minimum))
 	}
 	return message
+}
+
+var runCommandPattern = regexp.MustCompile("(`sparsemerge (?:run (?:continue|resume|stop|update)|export|member list)[^`]*)`")
+
+// SelectRunInCommands adds --run to the commands in message that would otherwise act on the production run in place of experiment.
+func SelectRunInCommands(message, experiment string) string {
+	if experiment == "" {
+		return message
+	}
+	return runCommandPattern.ReplaceAllString(message, "${1} --run "+experiment+"`")
 }
 
 // DescribeDisclosure says what a version reveals to the members if it may be the sum of only minimumUpdates updates.

@@ -1,10 +1,12 @@
 package legacy
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
 )
 
 // ConvertState returns the state in round.FormatVersion, and leaves s unusable. Fields carry over by their JSON names.
@@ -28,9 +30,25 @@ func (s *State) ConvertState() (*round.State, error) {
 		return nil, err
 	}
 	for index, run := range converted.Runs {
-		run.Evaluation = evaluations[index]
+		run.Evaluation, run.IsArchived = evaluations[index], index < len(converted.Runs)-1
+		if run.LastPublication != nil && run.LastPublication.SavedCount > 0 {
+			run.LastMerge = run.LastPublication
+		}
+		if !run.IsArchived {
+			run.LastMerge = cmp.Or(run.LastMerge, s.Audit.Activity.LastMerge)
+			moveRecentRounds(converted.Audit.Activity.Members, run.Participants)
+		}
 	}
 	return converted, nil
+}
+
+func moveRecentRounds(activities map[uint32]protocol.MemberActivity, participants map[uint32]round.Participant) {
+	for member, activity := range activities {
+		if participant := participants[member]; activity.RecentRounds != "" {
+			participant.RecentRounds, activity.RecentRounds = activity.RecentRounds, ""
+			participants[member], activities[member] = participant, activity
+		}
+	}
 }
 
 // IsEarlierFormat reports whether content is a snapshot or a command that this package reads.

@@ -24,11 +24,11 @@ func TestUpgradedRunComparesLaterReportsWithItsBaselines(t *testing.T) {
 		}}
 		converted, err := state.ConvertState()
 		require.NoError(t, err)
-		run := converted.GetLastRun()
+		run := converted.GetCurrentRun("")
 		require.Equal(t, protocol.RunResult{Version: 40, LastVersion: 40}, run.GetResult())
 
 		converted.ApplyCommand(&round.Command{ControlRun: &round.ControlRun{Action: protocol.ActionStop}})
-		require.True(t, converted.IsResultPending(run))
+		require.True(t, run.IsResultPending())
 		converted.ApplyCommand(&round.Command{Evaluate: &round.Evaluate{Member: 1, Evaluation: protocol.Evaluation{Version: 40, Loss: lastLoss, BaseLoss: 3}}})
 		require.Equal(t, expected, policy.PlanSelection(run).Result.Version)
 	}

@@ -2,10 +2,12 @@ package legacy_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/coordinator/legacy"
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -24,9 +26,9 @@ func TestAnAutomaticSuspensionBecomesAWeightLimit(t *testing.T) {
 
 	converted, err := state.ConvertState()
 	require.NoError(t, err)
-	require.Equal(t, map[uint32]float64{1: 11, 2: 9, 4: 12, 5: 4}, converted.GetLastRun().Screening.State.EvidenceSums)
+	require.Equal(t, map[uint32]float64{1: 11, 2: 9, 4: 12, 5: 4}, converted.GetCurrentRun("").Screening.State.EvidenceSums)
 	var isLimited []bool
-	for _, member := range converted.GetStatus(0).Members {
+	for _, member := range converted.GetStatus(converted.GetCurrentRun(""), func(*round.Run) time.Duration { return 0 }).Members {
 		isLimited = append(isLimited, member.WeightLimited)
 	}
 	require.Equal(t, []bool{true, true, false, true, false}, isLimited)

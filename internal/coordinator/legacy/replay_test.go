@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/coordinator/legacy"
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 )
 
@@ -58,5 +60,5 @@ func replayLog(t *testing.T, path string) {
 		require.True(t, result.Version == results[index] || result.IsLastUnconfirmed, "run %d has result %+v, expected version %d", index, result, results[index])
 	}
 	require.Len(t, converted.Members, memberCount)
-	require.Equal(t, version, converted.GetStatus(0).Runs[len(state.Runs)-1].Version)
+	require.Equal(t, version, converted.GetStatus(converted.GetCurrentRun(""), func(*round.Run) time.Duration { return 0 }).Runs[len(state.Runs)-1].Version)
 }

@@ -92,7 +92,7 @@ func TestFourUnusualFirstUpdatesDoNotDecideTheRanges(t *testing.T) {
 	}
 	first := job.Job
 	first.Payloads = job.Payloads[len(job.Payloads)-balanceSampleSize:]
-	cluster.pool.PrefetchJob(t.Context(), first)
+	cluster.merger.PrefetchJob(t.Context(), first)
 	result := cluster.mergeAndCheck(job)
 	require.Less(t, computeImbalance(slices.Collect(maps.Values(result.EntryCounts))), imbalanceLimit)
 }

@@ -40,6 +40,7 @@ type testCluster struct {
 	t                *testing.T
 	partitioning     *codec.Partitioning
 	pool             *Pool
+	merger           *Merger
 	address          string
 	client           *http.Client
 	certificate      *x509.Certificate
@@ -91,6 +92,7 @@ func newTestCluster(t *testing.T) *testCluster {
 			return content[min(len(content), protocol.UpdateOverhead):], err
 		},
 	})
+	cluster.merger = cluster.pool.NewMerger()
 	// Tests of a timeout shorten it; the others must not depend on the speed of the machine.
 	cluster.pool.timeouts = timeouts{silence: waitTimeout, lag: waitTimeout, loss: waitTimeout, stall: waitTimeout, liveness: waitTimeout}
 	return cluster
@@ -214,7 +216,7 @@ func (c *testCluster) waitForHealth(worker *testServer, expected bool) {
 
 // waitForPrefetch returns once every session that is not replaced has merged the prefetched updates, and all partitions have one.
 func (c *testCluster) waitForPrefetch() {
-	m := c.pool.current
+	m := c.merger.current
 	waitUntil(c.t, func() bool {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
@@ -271,7 +273,7 @@ func (c *testCluster) mergeAndCheck(job testJob) Result {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 	defer cancel()
-	result, err := c.pool.MergeJob(ctx, job.Job)
+	result, err := c.merger.MergeJob(ctx, job.Job)
 	require.NoError(c.t, err)
 	require.True(c.t, slices.Equal(job.sums, result.Sums))
 	var squaredNorm float64

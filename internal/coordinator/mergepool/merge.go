@@ -21,6 +21,7 @@ const latenessCheckInterval = 25 * time.Millisecond
 // merge supervises the sessions of one job, from its first PrefetchJob to the end of its MergeJob.
 type merge struct {
 	pool         *Pool
+	sums         *sumBuffer
 	jobID        string
 	partitioning *codec.Partitioning
 	// loads estimates each partition's entries. ranges has each aggregator's first partitions, and sampledCount is the job's size
@@ -34,7 +35,7 @@ type merge struct {
 	cancel context.CancelCauseFunc
 	// closed closes at closeTime, and complete receives a value when the pass can end.
 	closed, complete chan struct{}
-	// writers counts the goroutines that are writing to the pool's sums.
+	// writers counts the goroutines that are writing to sums.
 	writers sync.WaitGroup
 
 	mutex     sync.Mutex
@@ -46,7 +47,7 @@ type merge struct {
 	closeTime time.Time
 	// sessions are those of the current pass. A wrong checksum starts another.
 	sessions []*session
-	// isMissing and results are indexed by the partition. The pool's sums are those of the last result.
+	// isMissing and results are indexed by the partition. The sums are those of the last result.
 	isMissing []bool
 	results   [][]partitionResult
 }
@@ -57,10 +58,10 @@ type partitionResult struct {
 	session    *session
 }
 
-func (p *Pool) startMerge(ctx context.Context, job Job, partitioning *codec.Partitioning) *merge {
+func (p *Pool) startMerge(ctx context.Context, job Job, partitioning *codec.Partitioning, sums *sumBuffer) *merge {
 	partitionCount := partitioning.GetPartitionCount()
 	m := &merge{
-		pool: p, jobID: job.ID, partitioning: partitioning.WithChecksumKey(job.ChecksumKey), closed: make(chan struct{}), complete: make(chan struct{}, 1),
+		pool: p, sums: sums, jobID: job.ID, partitioning: partitioning.WithChecksumKey(job.ChecksumKey), closed: make(chan struct{}), complete: make(chan struct{}, 1),
 		isAdded: map[digest.Digest]bool{}, isMissing: slices.Repeat([]bool{true}, partitionCount), results: make([][]partitionResult, partitionCount),
 	}
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())
@@ -207,7 +208,7 @@ func (m *merge) acceptSums(s *session, frame shard.Frame) error {
 		m.endPass()
 	}
 	m.mutex.Unlock()
-	m.pool.sums.writePartition(m.partitioning, frame.Partition, sums)
+	m.sums.writePartition(m.partitioning, frame.Partition, sums)
 	return nil
 }
 
@@ -263,7 +264,7 @@ func (m *merge) computeResult(checksum uint64) (Result, error) {
 				m.pool.config.Logger.Error("a store has recorded a wrong checksum; the leader has merged the verified payloads itself", "job", m.jobID)
 			}
 			m.excludeWrongAggregators()
-			return Result{Sums: m.pool.sums.values, SquaredNorm: total.SquaredNorm, EntryCounts: entryCounts}, nil
+			return Result{Sums: m.sums.values, SquaredNorm: total.SquaredNorm, EntryCounts: entryCounts}, nil
 		}
 	}
 }

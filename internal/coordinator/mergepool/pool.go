@@ -67,7 +67,11 @@ type Pool struct {
 	timeouts      timeouts
 	registry      registry
 	measureHedger client.Hedger
+}
 
+// Merger merges the successive jobs of one run. Several may work at the same time.
+type Merger struct {
+	pool *Pool
 	// mutex serializes PrefetchJob and MergeJob.
 	mutex sync.Mutex
 	// current is the merge of the job that PrefetchJob received last, or nil.
@@ -78,6 +82,11 @@ type Pool struct {
 // NewPool returns a pool that knows no aggregator yet.
 func NewPool(config PoolConfig) *Pool {
 	return &Pool{config: config, timeouts: defaultTimeouts, registry: registry{records: map[string]aggregatorRecord{}, hasProbes: config.ProbeAggregator != nil}}
+}
+
+// NewMerger returns a merger that allocates its sums at the first job.
+func (p *Pool) NewMerger() *Merger {
+	return &Merger{pool: p}
 }
 
 // RecordHeartbeat takes the heartbeat of the aggregator that has certificate.
@@ -104,24 +113,24 @@ func (p *Pool) ListAggregators() []protocol.AggregatorStatus {
 
 // PrefetchJob starts to merge the updates that job lists so far, so that MergeJob has little left to do.
 // It blocks only to sample the updates, and a failure only makes MergeJob slower.
-func (p *Pool) PrefetchJob(ctx context.Context, job Job) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+func (r *Merger) PrefetchJob(ctx context.Context, job Job) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if len(job.Payloads) >= balanceSampleSize {
-		_ = p.prepareMerge(ctx, job) // MergeJob returns the same error.
+		_ = r.prepareMerge(ctx, job) // MergeJob returns the same error.
 	}
 }
 
 // MergeJob returns the sum of exactly job.Payloads, verified against job.Checksum. Slow, dead or faulty
 // aggregators cost time only; an error means that ctx ended or that this process cannot merge the job.
-func (p *Pool) MergeJob(ctx context.Context, job Job) (Result, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if err := p.prepareMerge(ctx, job); err != nil {
+func (r *Merger) MergeJob(ctx context.Context, job Job) (Result, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err := r.prepareMerge(ctx, job); err != nil {
 		return Result{}, fmt.Errorf("assign job %s: %w", job.ID, err)
 	}
-	m := p.current
-	p.current = nil
+	m := r.current
+	r.current = nil
 	// The delay lets the responses end, so that the next round finds their connections open and at full speed.
 	defer time.AfterFunc(shard.ProgressInterval, func() { m.cancel(nil) })
 	defer context.AfterFunc(ctx, func() { m.cancel(ctx.Err()) })()
@@ -132,23 +141,23 @@ func (p *Pool) MergeJob(ctx context.Context, job Job) (Result, error) {
 	return result, nil
 }
 
-// prepareMerge makes p.current a merge of exactly job.Payloads.
-func (p *Pool) prepareMerge(ctx context.Context, job Job) error {
+// prepareMerge makes r.current a merge of exactly job.Payloads.
+func (r *Merger) prepareMerge(ctx context.Context, job Job) error {
 	if len(job.Payloads) > codec.MaximumUpdateCount {
 		return fmt.Errorf("it has %d updates, more than %d", len(job.Payloads), codec.MaximumUpdateCount)
 	}
-	partitioning, err := p.config.Worker.GetPartitioning(shard.Assignment{ParameterCount: job.ParameterCount})
+	partitioning, err := r.pool.config.Worker.GetPartitioning(shard.Assignment{ParameterCount: job.ParameterCount})
 	if err != nil {
 		return err
 	}
-	if m := p.current; m != nil {
+	if m := r.current; m != nil {
 		if m.ctx.Err() == nil && m.jobID == job.ID && m.addPayloads(job) && !m.isUnbalanced(ctx, job) {
 			return nil
 		}
 		m.cancel(nil)
 	}
-	p.current = p.startMerge(ctx, job, partitioning)
-	p.sums.allocateValues(partitioning)
+	r.current = r.pool.startMerge(ctx, job, partitioning, &r.sums)
+	r.sums.allocateValues(partitioning)
 	return nil
 }
 

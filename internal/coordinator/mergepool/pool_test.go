@@ -47,7 +47,7 @@ func TestPayloadsCrossTheNetworkOnceAndBeforeTheClose(t *testing.T) {
 		cluster.saveUpdate(&job, entries)
 		size += job.Payloads[level].Size
 	}
-	cluster.pool.PrefetchJob(t.Context(), job.Job)
+	cluster.merger.PrefetchJob(t.Context(), job.Job)
 	cluster.waitForPrefetch()
 	for _, store := range cluster.stores {
 		store.interceptRequests(blockRequest)
@@ -73,7 +73,7 @@ func TestPrefetchMergesExactlyTheFinalList(t *testing.T) {
 		},
 		"aggregator added": func(cluster *testCluster, _ *testServer) testJob {
 			cluster.startAggregators(1)
-			cluster.pool.PrefetchJob(cluster.t.Context(), cluster.createJob("a", 25).Job)
+			cluster.merger.PrefetchJob(cluster.t.Context(), cluster.createJob("a", 25).Job)
 			return cluster.createJob("a", 30)
 		},
 	}
@@ -85,7 +85,7 @@ func TestPrefetchMergesExactlyTheFinalList(t *testing.T) {
 			job := cluster.createJob("a", 20).Job
 			for updateCount := range 21 {
 				job.Payloads = job.Payloads[:updateCount]
-				cluster.pool.PrefetchJob(t.Context(), job)
+				cluster.merger.PrefetchJob(t.Context(), job)
 			}
 			cluster.waitForPrefetch()
 			require.NotContains(t, cluster.mergeAndCheck(createFinalJob(cluster, worker)).EntryCounts, testSelfAddress)
@@ -132,7 +132,7 @@ func TestMergeSurvivesFaultyAggregators(t *testing.T) {
 				for _, worker := range aggregators[:faultyCount] {
 					worker.interceptRequests(testCase.intercept)
 				}
-				cluster.pool.PrefetchJob(t.Context(), cluster.createJob("a", balanceSampleSize).Job)
+				cluster.merger.PrefetchJob(t.Context(), cluster.createJob("a", balanceSampleSize).Job)
 				result := cluster.mergeAndCheck(cluster.createJob("a", 10))
 				if faultyCount == 1 {
 					require.NotContains(t, result.EntryCounts, testSelfAddress, "the other aggregators must take the partitions")
@@ -217,7 +217,7 @@ func TestMergeReassignsThePartitionsOfUnresponsiveAggregators(t *testing.T) {
 				for _, worker := range faulty {
 					worker.interceptRequests(intercept)
 				}
-				cluster.pool.PrefetchJob(t.Context(), cluster.createJob("a", balanceSampleSize).Job)
+				cluster.merger.PrefetchJob(t.Context(), cluster.createJob("a", balanceSampleSize).Job)
 				cluster.waitForPrefetch() // The replacement does not wait for the close.
 				result := cluster.mergeAndCheck(cluster.createJob("a", 10))
 				for _, worker := range faulty {
@@ -291,18 +291,18 @@ func TestMergeReportsErrors(t *testing.T) {
 	worker := cluster.startAggregators(1)[0]
 	job := cluster.createJob("a", 3).Job
 	job.Payloads = []placement.Payload{{Digest: digest.Digest{1}, Member: 7}}
-	_, err := cluster.pool.MergeJob(t.Context(), job)
+	_, err := cluster.merger.MergeJob(t.Context(), job)
 	require.ErrorContains(t, err, "of member 7")
 	require.True(t, cluster.getHealth(worker).Healthy)
 
 	job.Payloads = make([]placement.Payload, codec.MaximumUpdateCount+1)
-	_, err = cluster.pool.MergeJob(t.Context(), job)
+	_, err = cluster.merger.MergeJob(t.Context(), job)
 	require.ErrorContains(t, err, "65537 updates")
 
 	worker.interceptRequests(blockRequest)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 	defer cancel()
-	_, err = cluster.pool.MergeJob(ctx, cluster.createJob("b", 3).Job)
+	_, err = cluster.merger.MergeJob(ctx, cluster.createJob("b", 3).Job)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
 
@@ -314,7 +314,7 @@ func TestFormerLeaderEndsItsSessions(t *testing.T) {
 		defer hasEnded.Store(true)
 		next.ServeHTTP(writer, request)
 	})
-	cluster.pool.PrefetchJob(t.Context(), cluster.createJob("a", balanceSampleSize).Job)
+	cluster.merger.PrefetchJob(t.Context(), cluster.createJob("a", balanceSampleSize).Job)
 	cluster.waitForPrefetch()
 	isDeposed.Store(true)
 	waitUntil(t, hasEnded.Load)

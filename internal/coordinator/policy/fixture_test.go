@@ -46,7 +46,7 @@ func newConsortium(t *testing.T, memberCount int) *consortium {
 	settings := protocol.GetDefaultRunSettings()
 	settings.Rounds, settings.DurationSeconds = 60, 0
 	state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: settings}, ParameterCount: 1 << 20}})
-	return &consortium{t: t, state: state, run: state.GetLastRun()}
+	return &consortium{t: t, state: state, run: state.GetCurrentRun("")}
 }
 
 func (c *consortium) planRound(run *round.Run) round.Opening {

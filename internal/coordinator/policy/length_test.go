@@ -76,7 +76,7 @@ func TestTheTargetsOfALargeQuorumAreSpreadOverItsTimeAtOneGigabit(t *testing.T) 
 	current := c.openRound()
 	var countsByQuarter [4]int
 	for _, member := range c.state.Members {
-		view, _ := c.state.BuildView(member, 0)
+		view := c.state.BuildView("", member, 0)
 		countsByQuarter[int((current.Target.Seconds()-view.TargetSeconds)/2.401*4)]++ // 240 updates take 2.4 s.
 	}
 	require.InDeltaSlice(t, []int{100, 100, 100, 100}, countsByQuarter[:], 30)

@@ -17,7 +17,7 @@ import (
 // listUploaders returns the members whose view asks for an update that has not arrived.
 func (c *consortium) listUploaders() []uint32 {
 	return slices.DeleteFunc(c.listRoster(), func(member uint32) bool {
-		view, _ := c.state.BuildView(c.state.GetMember(member), 0)
+		view := c.state.BuildView("", c.state.GetMember(member), 0)
 		_, isPending := c.run.Round.Pending[member]
 		return view.Member.IsStandby || isPending || view.Member.LastSavedRound > view.Version
 	})
@@ -83,10 +83,10 @@ func TestSubstitutesAreCalledOnceTooFewSelectedMembersRemain(t *testing.T) {
 	require.Len(t, selected, 63)
 	c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: selected[:3]}})
 	require.Equal(t, selected[3:], c.listUploaders())
-	tag := c.state.ComputeViewTag()
+	tag := c.run.ComputeViewTag()
 	c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: selected[3:4]}})
 	require.Len(t, c.listUploaders(), 100)
-	require.NotEqual(t, tag, c.state.ComputeViewTag())
+	require.NotEqual(t, tag, c.run.ComputeViewTag())
 }
 
 func TestSubstitutesAreNotCalledWhileCongestedServersTakeUpdates(t *testing.T) {

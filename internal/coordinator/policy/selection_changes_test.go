@@ -83,7 +83,7 @@ func convertTrainedRun(t *testing.T, formatVersion int, lastVersion uint32, getL
 	}
 	converted, err := state.ConvertState()
 	require.NoError(t, err)
-	return &evaluatedRun{t: t, state: converted, run: converted.GetLastRun()}
+	return &evaluatedRun{t: t, state: converted, run: converted.GetCurrentRun("")}
 }
 
 // The best version at the upgrade becomes the start, against which a later version has no tolerance.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,7 +32,7 @@ func newEvaluatedRun(t *testing.T, memberCount uint32) *evaluatedRun {
 	e := &evaluatedRun{t: t, state: state}
 	state, err := round.ParseState(e.encodeSnapshot()) // It indexes the members by name.
 	require.NoError(t, err)
-	return &evaluatedRun{t: t, state: state, run: state.GetLastRun()}
+	return &evaluatedRun{t: t, state: state, run: state.GetCurrentRun("")}
 }
 
 func (e *evaluatedRun) encodeSnapshot() []byte {
@@ -101,7 +102,7 @@ func (e *evaluatedRun) recordTimeout() {
 func (e *evaluatedRun) requireResult(expectedVersion uint32, isUndecided bool) {
 	e.t.Helper()
 	e.stopRun()
-	require.Equal(e.t, isUndecided, e.state.IsResultPending(e.run))
+	require.Equal(e.t, isUndecided, e.run.IsResultPending())
 	e.recordTimeout()
 	require.Nil(e.t, e.state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Run: protocol.RunID{1}}}}).Refusal)
 	result := e.run.GetResult()
@@ -143,12 +144,12 @@ func TestLateReportsDecideAnUndecidedResultButChangeNoOther(t *testing.T) {
 	e.publishVersion(false)
 	e.stopRun()
 	e.recordTimeout()
-	require.False(t, e.state.IsResultPending(e.run))
+	require.False(t, e.run.IsResultPending())
 	e.reportLoss(1, 5, 9, 3)
-	require.True(t, e.state.IsResultPending(e.run), "the other trainers may have been restarted too")
+	require.True(t, e.run.IsResultPending(), "the other trainers may have been restarted too")
 	e.recordTimeout()
 	e.reportLoss(1, 5, 9, 3.5)
-	require.False(t, e.state.IsResultPending(e.run), "one member must not delay the next run repeatedly")
+	require.False(t, e.run.IsResultPending(), "one member must not delay the next run repeatedly")
 	e.reportLoss(2, 5, 9, 3)
 	e.reportLoss(3, 5, 9, 3)
 	e.recordSelection()
@@ -275,7 +276,7 @@ func TestLateReportsOfSomeVersionsPauseTheRunAndSelectTheResult(t *testing.T) {
 		e.publishVersion(false)
 	}
 	require.Equal(t, &protocol.LossRegression{Version: 224, ReferenceVersion: 200, Increase: 3 - computeHealthyLoss(0, 200), CausedPause: true},
-		e.state.GetStatus(0).Runs[0].LossRegression)
+		e.state.GetStatus(e.state.GetCurrentRun(""), func(*round.Run) time.Duration { return 0 }).Runs[0].LossRegression)
 	for member := uint32(3); member <= 8; member++ {
 		e.reportLoss(member, e.run.GetVersion(), 3, 3)
 	}
@@ -306,7 +307,7 @@ func TestRestoreKeepsARecordedResultAndComputesNoOther(t *testing.T) {
 		}
 		restored := round.NewState()
 		require.Nil(t, restored.ApplyCommand(&round.Command{Restore: &round.Restore{State: e.encodeSnapshot()}}).Refusal)
-		e.state, e.run = restored, restored.GetLastRun()
+		e.state, e.run = restored, restored.GetCurrentRun("")
 		e.recordSelection()
 		require.Equal(t, !isRecorded, e.run.GetResult().IsUndecided)
 		require.Equal(t, map[bool]uint32{true: 3, false: 2}[isRecorded], e.run.GetResult().Version)

@@ -10,24 +10,18 @@ import (
 // recentRoundLimit is the length of protocol.MemberActivity.RecentRounds.
 const recentRoundLimit = 100
 
-// Activity is the history of the last run that the status shows. No decision depends on it.
+// Activity is the history of refusals, in any run, since the production run was created. No decision depends on it.
 type Activity struct {
-	// EarlierRefusals are the totals of the audit log when the run was created.
+	// EarlierRefusals are the totals of the audit log at that time.
 	EarlierRefusals protocol.RefusalCounts             `json:"earlier_refusals,omitzero"`
-	LastMerge       *protocol.Publication              `json:"last_merge,omitempty"`
 	Members         map[uint32]protocol.MemberActivity `json:"members,omitempty"`
-}
-
-// observeRunCreation starts the history of a new run.
-func (s *State) observeRunCreation() {
-	s.Audit.Activity = Activity{EarlierRefusals: s.Audit.getTotals()}
 }
 
 // observePublication records the published round.
 func (s *State) observePublication(run *Run, round *Round) {
 	s.advanceEvaluation(run, round)
 	if len(round.Saved) > 0 {
-		s.Audit.Activity.LastMerge = run.LastPublication
+		run.LastMerge = run.LastPublication
 	}
 	for _, member := range s.Members {
 		outcome := protocol.RoundNotInRoster
@@ -35,12 +29,12 @@ func (s *State) observePublication(run *Run, round *Round) {
 			outcome = protocol.RoundSaved
 		} else if round.Roster[member.ID] > 0 {
 			outcome = protocol.RoundMissed
-		} else if s.Audit.Activity.Members[member.ID].RecentRounds == "" {
+		} else if run.Participants[member.ID].RecentRounds == "" {
 			continue
 		}
-		s.updateActivity(member.ID, func(activity *protocol.MemberActivity) {
-			outcomes := activity.RecentRounds + outcome
-			activity.RecentRounds = outcomes[max(0, len(outcomes)-recentRoundLimit):]
+		run.changeParticipant(member.ID, func(participant *Participant) {
+			outcomes := participant.RecentRounds + outcome
+			participant.RecentRounds = outcomes[max(0, len(outcomes)-recentRoundLimit):]
 		})
 	}
 }

@@ -60,7 +60,7 @@ func (e *Evaluation) AddScore(member uint32, evaluation protocol.Evaluation) {
 // stays until it returns, or a minority that trains at night would select the result.
 func (r *Run) isTrainer(member *Member) bool {
 	participant := r.Participants[member.ID]
-	if member.State != protocol.MemberActive || (participant.IsWithdrawn && !participant.IsAway) {
+	if member.State != protocol.MemberActive || !r.IncludesMember(member.ID) || (participant.IsWithdrawn && !participant.IsAway) {
 		return false
 	}
 	isRecent := participant.SavedCount > 0 && r.GetVersion() < participant.LastSavedRound+reportWindow
@@ -77,7 +77,7 @@ func (s *State) addVoters(run *Run) {
 
 // removeInactiveVoters applies a suspension, a revocation or a new invitation at once, also to a finished run.
 func (s *State) removeInactiveVoters() {
-	if run := s.GetLastRun(); run != nil {
+	for _, run := range s.ListCurrentRuns() {
 		for _, member := range s.Members {
 			if member.State != protocol.MemberActive {
 				delete(run.Evaluation.Voters, member.ID)
@@ -133,7 +133,7 @@ func (c *Evaluate) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, err
 	}
 	e, score := &run.Evaluation, c.Evaluation
-	if err := run.CheckPublished(score.Version); err != nil || run != s.GetLastRun() || s.GetMember(c.Member).State != protocol.MemberActive {
+	if err := run.CheckPublished(score.Version); err != nil || run.IsArchived || s.GetMember(c.Member).State != protocol.MemberActive {
 		return decision{}, err
 	}
 	score.IsPublic = score.IsPublic || run.Settings.Privacy.IsRequired()
@@ -148,6 +148,9 @@ func (c *Evaluate) computeDecision(s *State, _ *Command) (decision, error) {
 	}
 	return newEffect(func(auditor) {
 		e.AddScore(c.Member, score)
+		if score.TokenCount > 0 && !score.IsPublic {
+			run.changeParticipant(c.Member, func(participant *Participant) { participant.TokenCount = max(participant.TokenCount, score.TokenCount) })
+		}
 		if !e.Voters[c.Member] && run.Ending == "" { // The contacts of a finished run are not recorded.
 			s.addVoters(run)
 		}

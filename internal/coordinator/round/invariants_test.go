@@ -59,8 +59,8 @@ func newSimulationWithSettings(seed uint64, settings protocol.RunSettings, minim
 	}
 	settings.Rounds, settings.DurationSeconds, settings.QuorumPercent = 1000, 0, []int{20, 40, 60, 60, 90}[s.random.IntN(5)]
 	s.state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: settings}, ParameterCount: 1 << 20}})
-	s.state.ApplyCommand(&round.Command{OpenRound: &round.OpenRound{Round: 1, Opening: round.NewOpening(s.state, s.state.GetLastRun(), planRound(s.state, s.state.GetLastRun(), 0))}})
-	s.run = s.state.GetLastRun()
+	s.state.ApplyCommand(&round.Command{OpenRound: &round.OpenRound{Round: 1, Opening: round.NewOpening(s.state, s.state.GetCurrentRun(""), planRound(s.state, s.state.GetCurrentRun(""), 0))}})
+	s.run = s.state.GetCurrentRun("")
 	return s
 }
 

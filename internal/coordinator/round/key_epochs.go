@@ -53,7 +53,7 @@ func (c *AddKeyEpoch) computeDecision(s *State, _ *Command) (decision, error) {
 	return newEffect(func(log auditor) {
 		s.KeyEpochs, s.IsKeyRotationDue = append(s.KeyEpochs, c.Epoch), false
 		record := protocol.AuditRecord{Event: protocol.EventSigningKeyRotated, Detail: fmt.Sprintf("epoch %d, key %x", c.Epoch.Number, c.Epoch.Key)}
-		if run := s.GetLastRun(); run != nil && run.Ending == "" {
+		if run := s.GetCurrentRun(""); run != nil && run.Ending == "" {
 			record.Run, record.Round = run.ID, run.GetVersion()+1
 		}
 		log(record)

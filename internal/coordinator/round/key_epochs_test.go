@@ -16,7 +16,7 @@ func createClosedRound() (*round.State, *round.Run) {
 	state := round.NewState()
 	request := protocol.RunRequest{Run: protocol.RunID{1}, Settings: protocol.RunSettings{Rounds: 10}}
 	state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: request, Manifest: digest.Digest{1}}})
-	run := state.GetLastRun()
+	run := state.GetCurrentRun("")
 	run.Round = &round.Round{Descriptor: protocol.Descriptor{Round: 1}, Closed: true}
 	return state, run
 }
@@ -34,7 +34,7 @@ func newRevocation(name string) *round.Command {
 func TestKeyEpochIsRefusedAfterAChangeOfWhatItStates(t *testing.T) {
 	for expected, createChange := range map[string]func(*round.State) *round.Command{
 		"lacks the newest version": func(state *round.State) *round.Command {
-			return &round.Command{Publish: &round.Publish{Run: state.GetLastRun().ID, Round: 1}}
+			return &round.Command{Publish: &round.Publish{Run: state.GetCurrentRun("").ID, Round: 1}}
 		},
 		"does not follow":                func(state *round.State) *round.Command { return planKeyEpoch(state, "other") },
 		"revoked after the key was sent": func(*round.State) *round.Command { return newRevocation("coordinator-1") },

@@ -121,7 +121,9 @@ func (c *Invite) computeDecision(s *State, _ *Command) (decision, error) {
 			}
 			s.replaceInvitation(member, invitation.TokenDigest, invitation.ExpiresAt)
 			s.excludeMember(member.ID)
-			s.cancelWithdrawal(member.ID)
+			for _, run := range s.ListCurrentRuns() {
+				run.cancelWithdrawal(member.ID)
+			}
 			if invitation.ContractCount > 0 {
 				member.ContractCount = invitation.ContractCount
 			}
@@ -258,8 +260,10 @@ func (c *ChangeMember) computeDecision(s *State, _ *Command) (decision, error) {
 		if *member = changed; c.Action == protocol.ActionRevoke {
 			s.excludeMember(member.ID)
 		}
-		if run := s.GetLastRun(); run != nil && c.Action == protocol.ActionReinstate {
-			run.Screening.clearEvidence(member.ID)
+		if c.Action == protocol.ActionReinstate {
+			for _, run := range s.ListCurrentRuns() {
+				run.Screening.clearEvidence(member.ID)
+			}
 		}
 		log(protocol.AuditRecord{Event: protocol.EventMemberChanged, Member: member.ID, Detail: strings.TrimSuffix(detail+": "+c.Reason, ": ")})
 	}), nil

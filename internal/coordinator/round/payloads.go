@@ -80,7 +80,7 @@ func (r *Run) ListPayloads(firstRound uint32) []placement.Payload {
 
 // FindPayload returns the location of a retained, saved or pending update.
 func (s *State) FindPayload(name digest.Digest) (_ placement.Payload, isFound bool) {
-	if run := s.GetLastRun(); run != nil {
+	for _, run := range s.ListCurrentRuns() {
 		for payload := range run.iteratePayloads(0) {
 			if payload.Digest == name {
 				return payload, true
@@ -90,11 +90,11 @@ func (s *State) FindPayload(name digest.Digest) (_ placement.Payload, isFound bo
 	return placement.Payload{}, false
 }
 
-// GetRetention returns the rounds whose payloads the stores must keep. Only the last run has any.
+// GetRetention returns the rounds whose payloads the stores must keep. An archived run has none.
 func (s *State) GetRetention() (retention placement.Retention) {
 	for _, run := range s.Runs {
 		kept := placement.RoundRange{Run: run.ID, First: 1}
-		if run == s.GetLastRun() {
+		if !run.IsArchived {
 			kept.First, kept.Last = slices.Min(append(slices.Collect(maps.Keys(run.Retained.Payloads)), run.GetVersion()+1)), math.MaxUint32
 		}
 		retention = append(retention, kept)

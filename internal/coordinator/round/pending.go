@@ -129,10 +129,12 @@ func (r *Run) isMinimumUnreachable() bool {
 
 // excludeMember drops the turn and the pending update of a member whose key is no longer valid.
 func (s *State) excludeMember(member uint32) {
-	if run := s.GetLastRun(); run != nil && run.Round != nil {
-		run.deselectMember(member)
-		delete(run.Round.Pending, member)
-		run.settleUpdates()
+	for _, run := range s.Runs {
+		if run.Round != nil {
+			run.deselectMember(member)
+			delete(run.Round.Pending, member)
+			run.settleUpdates()
+		}
 	}
 }
 

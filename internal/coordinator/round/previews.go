@@ -107,7 +107,7 @@ type CompressedCheckpoint struct {
 
 func (c *CompressedCheckpoint) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
-	if err != nil || run != s.GetLastRun() || c.Version <= run.Retained.CompressedEnd.Version {
+	if err != nil || run.IsArchived || c.Version <= run.Retained.CompressedEnd.Version {
 		return decision{}, err
 	}
 	return newEffect(func(auditor) { run.Retained.CompressedEnd = CompressedCheckpoint{Version: c.Version, Blob: c.Blob} }), nil

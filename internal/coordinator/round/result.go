@@ -28,9 +28,9 @@ func (r *Run) HasResult() bool {
 	return r.Evaluation.Result != nil && !r.Evaluation.Result.IsUndecided
 }
 
-// IsResultPending reports whether run has finished and has no recorded result, not even an undecided one.
-func (s *State) IsResultPending(run *Run) bool {
-	return run == s.GetLastRun() && run.Ending == protocol.RunFinished && run.Evaluation.Result == nil
+// IsResultPending reports whether the run has finished and has no recorded result, not even an undecided one.
+func (r *Run) IsResultPending() bool {
+	return !r.IsArchived && r.Ending == protocol.RunFinished && r.Evaluation.Result == nil
 }
 
 // HasLastWeights reports whether only empty rounds follow version.
@@ -54,7 +54,7 @@ type RecordSelection struct {
 // computeDecision ignores each field that an entry after its planning has outdated.
 func (c *RecordSelection) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
-	if err != nil || run != s.GetLastRun() || run.Ending == protocol.RunRestored || run.HasResult() {
+	if err != nil || run.IsArchived || run.Ending == protocol.RunRestored || run.HasResult() {
 		return decision{}, err
 	}
 	e := &run.Evaluation

@@ -67,7 +67,7 @@ func (r *Run) retainRound(round *Round) {
 
 // archiveRun drops everything that a finished run does not need to export its result, its last and its best version.
 func (r *Run) archiveRun() {
-	r.Evaluation.Result = new(r.GetResult())
+	r.Evaluation.Result, r.IsArchived = new(r.GetResult()), true
 	r.closeVersions(r.GetVersion() + 1)
 	clear(r.Evaluation.Voters)
 	clear(r.Evaluation.Reports)
@@ -166,7 +166,7 @@ type AddCheckpoint struct {
 
 func (c *AddCheckpoint) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
-	if err != nil || run != s.GetLastRun() || c.Version <= run.GetLastCheckpoint() {
+	if err != nil || run.IsArchived || c.Version <= run.GetLastCheckpoint() {
 		return decision{}, err
 	}
 	return newEffect(func(auditor) { run.Retained.Checkpoints[c.Version] = c.Checkpoint }), nil

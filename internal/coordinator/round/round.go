@@ -71,8 +71,8 @@ func (r *Round) GetDeadline() time.Duration {
 
 // findRound returns the run and its unpublished round if that round has the given number, or nil.
 func (s *State) findRound(id protocol.RunID, number uint32) (*Run, *Round) {
-	run := s.GetLastRun()
-	if run == nil || run.ID != id || run.Round == nil || run.Round.Descriptor.Round != number {
+	run, err := s.FindRun(id)
+	if err != nil || run.Round == nil || run.Round.Descriptor.Round != number {
 		return nil, nil
 	}
 	return run, run.Round
@@ -99,7 +99,7 @@ func (o Opening) matchesRun(run *Run) bool {
 
 // AdmitsMember reports whether member may be in the roster of the round that follows the newest version.
 func (r *Run) AdmitsMember(member *Member) bool {
-	return member.State == protocol.MemberActive && !r.Participants[member.ID].IsWithdrawn
+	return member.State == protocol.MemberActive && r.IncludesMember(member.ID) && !r.Participants[member.ID].IsWithdrawn
 }
 
 // computeMemberDigest covers each decision about a member that determines the next roster of run and its weights.

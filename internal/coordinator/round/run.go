@@ -15,6 +15,12 @@ type Run struct {
 	Settings       protocol.RunSettings `json:"settings"`
 	ParameterCount int                  `json:"parameter_count"`
 	Specification  digest.Digest        `json:"specification"`
+	// Experiment is Name for an experiment, and empty for a production run. At most one run with each value is not archived.
+	Experiment string `json:"experiment,omitzero"`
+	// Members are those that may take part and download. It is nil for all members, also those who join later.
+	Members MemberSet `json:"members,omitempty"`
+	// IsArchived is true once the run is replaced. It then keeps only its manifests, its result, and its last and best versions.
+	IsArchived bool `json:"is_archived,omitzero"`
 	// CoordinateMap is the blob that the specification names, or zero.
 	CoordinateMap     digest.Digest `json:"coordinate_map,omitzero"`
 	CoordinateMapSize int64         `json:"coordinate_map_size,omitzero"`
@@ -34,7 +40,9 @@ type Run struct {
 	Manifests         []digest.Digest       `json:"manifests"`
 	TrainedRoundCount int                   `json:"trained_round_count"`
 	LastPublication   *protocol.Publication `json:"last_publication,omitempty"`
-	Retained          Retained              `json:"retained"`
+	// LastMerge is the newest publication that has updates.
+	LastMerge *protocol.Publication `json:"last_merge,omitempty"`
+	Retained  Retained              `json:"retained"`
 
 	Participants map[uint32]Participant `json:"participants"`
 	Recipe       recipe.State           `json:"recipe"`
@@ -61,6 +69,10 @@ type Participant struct {
 	EligibleCount       int    `json:"eligible_count,omitempty"`
 	MissedStreak        int    `json:"missed_streak,omitempty"`
 	LongestMissedStreak int    `json:"longest_missed_streak,omitempty"`
+	// RecentRounds is that of protocol.MemberActivity.
+	RecentRounds string `json:"recent_rounds,omitzero"`
+	// TokenCount is the highest protocol.Evaluation.TokenCount that was stored.
+	TokenCount uint64 `json:"token_count,omitzero"`
 	// LastTurnRound is the last round in which the member had priority and did not use it.
 	LastTurnRound uint32 `json:"last_reserved_round,omitzero"`
 	// TimeoutCount counts the rounds since the member's last saved update in which it had priority, and was too late.
@@ -101,6 +113,16 @@ func (r *Run) GetState() protocol.RunState {
 	return protocol.RunRunning
 }
 
+// HasEnded reports whether the run has finished or was restored.
+func (r *Run) HasEnded() bool {
+	return r.Ending == protocol.RunFinished || r.Ending == protocol.RunRestored
+}
+
+// IncludesMember reports whether the operator has made member a part of the run.
+func (r *Run) IncludesMember(member uint32) bool {
+	return r.Members == nil || r.Members.HasMember(member)
+}
+
 // GetTotalRoundCount returns the number of trained rounds after which the run finishes, or 0 if that is unknown.
 func (r *Run) GetTotalRoundCount() int {
 	if r.Settings.DurationSeconds > 0 {
@@ -138,49 +160,6 @@ func (r *Run) changeParticipant(member uint32, change func(participant *Particip
 func (r *Run) markFinished(log auditor) {
 	r.Ending, r.Evaluation.Result = protocol.RunFinished, nil
 	log(protocol.AuditRecord{Event: protocol.EventRunFinished, Run: r.ID, Round: r.GetVersion()})
-}
-
-// CreateRun starts a run at version 0.
-type CreateRun struct {
-	Request           protocol.RunRequest    `json:"request"`
-	Subject           protocol.Subject       `json:"subject,omitzero"`
-	ParameterCount    int                    `json:"parameter_count"`
-	CheckpointSize    int64                  `json:"checkpoint_size"`
-	Compressed        protocol.BlobReference `json:"compressed,omitzero"`
-	Manifest          digest.Digest          `json:"manifest"`
-	Recipe            recipe.State           `json:"recipe"`
-	CoordinateMap     digest.Digest          `json:"coordinate_map,omitzero"`
-	CoordinateMapSize int64                  `json:"coordinate_map_size,omitzero"`
-}
-
-func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
-	if _, err := s.FindRun(c.Request.Run); err == nil {
-		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "run %s already exists", c.Request.Run)
-	}
-	previous := s.GetLastRun()
-	if previous != nil && previous.Ending != protocol.RunFinished && previous.Ending != protocol.RunRestored {
-		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "run %q is %s; stop it with `sparsemerge run stop` first", previous.Name, previous.GetState())
-	}
-	if previous != nil && s.IsResultPending(previous) {
-		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "run %q has just finished, and its result is not final yet; repeat the command", previous.Name)
-	}
-	return newEffect(func(log auditor) {
-		if previous != nil {
-			previous.archiveRun()
-		}
-		s.observeRunCreation()
-		s.Runs = append(s.Runs, &Run{
-			ID: c.Request.Run, Name: c.Request.Name, Settings: c.Request.Settings,
-			ParameterCount: c.ParameterCount, Specification: c.Request.Specification, Recipe: c.Recipe,
-			CoordinateMap: c.CoordinateMap, CoordinateMapSize: c.CoordinateMapSize,
-			Manifests:    []digest.Digest{c.Manifest},
-			Retained:     newRetained(protocol.BlobReference{Digest: c.Request.Checkpoint, Size: c.CheckpointSize}, c.Compressed),
-			Participants: map[uint32]Participant{},
-			Evaluation:   NewEvaluation(),
-		})
-		s.addVoters(s.GetLastRun())
-		log(protocol.AuditRecord{Event: protocol.EventRunCreated, Run: c.Request.Run, Detail: c.Request.Name, Subject: c.Subject, Settings: &c.Request.Settings})
-	}), nil
 }
 
 // ControlRun is an operator action on a run.

@@ -123,7 +123,7 @@ func (s *scenario) runStep() string {
 	if output, isQuery := s.runQuery(); isQuery {
 		return output
 	}
-	run := s.state.GetLastRun()
+	run := s.state.GetCurrentRun("")
 	switch name := s.getText("name", ""); s.step.Cmd {
 	case "add-members":
 		for range s.getNumber("count", 0) {
@@ -282,7 +282,7 @@ func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
 }
 
 func (s *scenario) runQuery() (output string, isQuery bool) {
-	run := s.state.GetLastRun()
+	run := s.state.GetCurrentRun("")
 	var text strings.Builder
 	switch s.step.Cmd {
 	case "show-run":
@@ -305,7 +305,7 @@ func (s *scenario) runQuery() (output string, isQuery bool) {
 		}
 	case "show-views":
 		for _, member := range s.state.Members {
-			view, _ := s.state.BuildView(member, s.getSeconds("seconds"))
+			view := s.state.BuildView("", member, s.getSeconds("seconds"))
 			fmt.Fprintf(&text, "%d: %s, run %s, standby %t for %.1fs\n", member.ID, view.Member.State, view.RunState, view.Member.IsStandby, view.Member.HoldSeconds)
 		}
 	case "show-retained":
@@ -323,7 +323,7 @@ func (s *scenario) runQuery() (output string, isQuery bool) {
 		}
 		fmt.Fprintf(&text, "base %d, checkpoint %t\n", plan.BaseVersion, plan.Checkpoint.Size > 0)
 	case "show-losses":
-		status := s.state.GetStatus(0).Runs[0]
+		status := s.state.GetStatus(s.state.GetCurrentRun(""), func(*round.Run) time.Duration { return 0 }).Runs[0]
 		fmt.Fprintf(&text, "%+v\n", status.Losses)
 	case "show-audit":
 		for _, record := range s.state.Audit.Pending {

@@ -35,9 +35,9 @@ type Screen struct {
 }
 
 func (c *Screen) computeDecision(s *State, _ *Command) (decision, error) {
-	run := s.GetLastRun()
-	if run == nil || run.ID != c.Run || run.Screening.Revision != c.Revision {
-		return decision{}, nil
+	run, err := s.FindRun(c.Run)
+	if err != nil || run.IsArchived || run.Screening.Revision != c.Revision {
+		return decision{}, err
 	}
 	return newEffect(func(log auditor) { c.replaceEvidence(s, run, log) }), nil
 }

@@ -83,12 +83,38 @@ func (s *State) ListBlobs() []digest.Digest {
 	return slices.Collect(maps.Keys(blobs))
 }
 
-// GetLastRun returns the newest run, the only one that can be active, or nil.
-func (s *State) GetLastRun() *Run {
-	if len(s.Runs) == 0 {
-		return nil
+// GetCurrentRun returns the run of an experiment, or the production run if experiment is empty. It returns nil if there is none.
+func (s *State) GetCurrentRun(experiment string) *Run {
+	for _, run := range slices.Backward(s.Runs) {
+		if run.Experiment == experiment && !run.IsArchived {
+			return run
+		}
 	}
-	return s.Runs[len(s.Runs)-1]
+	return nil
+}
+
+// ListCurrentRuns returns the runs that are not archived, oldest first.
+func (s *State) ListCurrentRuns() (runs []*Run) {
+	for _, run := range s.Runs {
+		if !run.IsArchived {
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
+
+// SelectRun returns the newest run whose name is selector or whose id starts with it, or a refusal.
+// For an empty selector it returns the production run, which may be nil.
+func (s *State) SelectRun(selector string) (*Run, error) {
+	if selector == "" {
+		return s.GetCurrentRun(""), nil
+	}
+	for _, run := range slices.Backward(s.Runs) {
+		if protocol.MatchesRun(selector, run.Name, run.ID) {
+			return run, nil
+		}
+	}
+	return nil, protocol.NewRefusal(protocol.CodeNotFound, "no run has the name or id %.200q; see `sparsemerge run list`", selector)
 }
 
 // FindRun returns the run with the given id, or a refusal.

@@ -1,7 +1,6 @@
 package round
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -9,69 +8,75 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-// GetStatus returns the replicated part of the operator's status. It shares no mutable memory with the state.
-func (s *State) GetStatus(elapsed time.Duration) protocol.Status {
+// GetStatus returns the replicated part of the operator's status of selected, which may be nil. It shares no mutable
+// memory with the state. getElapsed returns the time that has passed in the round of a run.
+func (s *State) GetStatus(selected *Run, getElapsed func(*Run) time.Duration) protocol.Status {
 	status := protocol.Status{
-		Runs: []protocol.RunStatus{}, Members: []protocol.MemberStatus{},
-		RefusalCounts: s.Audit.getTotals(), RunRefusals: s.Audit.getRunRefusals(),
+		Runs: []protocol.RunStatus{}, OtherRuns: []protocol.RunStatus{}, Members: []protocol.MemberStatus{},
+		RefusalCounts: s.Audit.getTotals(), RunRefusals: s.Audit.getRunRefusals(), IsKeyRotationDue: s.IsKeyRotationDue,
 	}
-	var participants map[uint32]Participant
-	for _, run := range s.Runs {
-		status.Runs = append(status.Runs, run.getStatus(elapsed))
-		participants = run.Participants
-	}
-	if run := s.GetLastRun(); run != nil {
-		last := &status.Runs[len(status.Runs)-1]
-		last.LastMerge, last.LossRegression = cmp.Or(last.LastMerge, s.Audit.Activity.LastMerge), run.getRegression()
-		last.MemberTasks = run.summarizeTasks()
-		last.IsResultPending = last.IsResultUndecided && s.IsResultPending(run)
+	selectedIndex := slices.Index(s.Runs, selected)
+	for index, run := range s.Runs {
+		if runStatus := s.getRunStatus(run, getElapsed(run)); index <= selectedIndex && run.Experiment == selected.Experiment {
+			status.Runs = append(status.Runs, runStatus)
+		} else {
+			runStatus.Losses = nil
+			status.OtherRuns = append(status.OtherRuns, runStatus)
+		}
 	}
 	for _, member := range s.Members {
-		participant := participants[member.ID]
 		memberStatus := protocol.MemberStatus{
 			ID: member.ID, Name: member.Name, State: member.State, StateReason: member.StateReason, EnrolsSuspended: member.EnrolsSuspended,
-			PublicKey: member.PublicKey, ContractCount: member.ContractCount,
-			SavedCount: participant.SavedCount, EligibleCount: participant.EligibleCount, LastSavedRound: participant.LastSavedRound,
-			LongestMissedStreak: participant.LongestMissedStreak, StateLossCount: participant.StateLossCount,
-			MemberActivity: s.Audit.Activity.Members[member.ID],
-			Withdrawn:      participant.IsWithdrawn, Away: participant.IsAway, WithdrawalReason: participant.WithdrawalReason, HasConnected: member.HasConnected,
-		}
-		if run := s.GetLastRun(); run != nil && participant.LastSavedRound > run.GetVersion() {
-			memberStatus.EligibleCount++ // SavedCount already includes the unpublished round.
-		}
-		if run := s.GetLastRun(); run != nil {
-			memberStatus.LossGain = run.getLossGain(member.ID)
-			memberStatus.WeightLimited = run.Screening.State.IsWeightLimited(member.ID)
-		}
-		if run := s.GetLastRun(); run != nil && run.Round != nil {
-			memberStatus.Weight = run.Round.Roster[member.ID]
-		}
-		if !participant.IsAbsent {
-			memberStatus.TimeoutCount = participant.TimeoutCount
-			memberStatus.IsPresent = memberStatus.Weight > 0 && member.HasConnected
+			PublicKey: member.PublicKey, ContractCount: member.ContractCount, HasConnected: member.HasConnected, MemberActivity: s.Audit.Activity.Members[member.ID],
 		}
 		if member.State == protocol.MemberInvited {
 			memberStatus.InvitationExpiry = member.InvitationExpiry
+		}
+		if selected != nil {
+			selected.addParticipation(&memberStatus)
 		}
 		status.Members = append(status.Members, memberStatus)
 	}
 	return status
 }
 
-func (r *Run) getStatus(elapsed time.Duration) protocol.RunStatus {
+func (r *Run) addParticipation(status *protocol.MemberStatus) {
+	participant := r.Participants[status.ID]
+	status.IsOutsideRun, status.RecentRounds, status.TokenCount = !r.IncludesMember(status.ID), participant.RecentRounds, participant.TokenCount
+	status.SavedCount, status.EligibleCount, status.LastSavedRound = participant.SavedCount, participant.EligibleCount, participant.LastSavedRound
+	status.LongestMissedStreak, status.StateLossCount = participant.LongestMissedStreak, participant.StateLossCount
+	status.Withdrawn, status.Away, status.WithdrawalReason = participant.IsWithdrawn, participant.IsAway, participant.WithdrawalReason
+	status.LossGain, status.WeightLimited = r.getLossGain(status.ID), r.Screening.State.IsWeightLimited(status.ID)
+	if participant.LastSavedRound > r.GetVersion() {
+		status.EligibleCount++ // SavedCount already includes the unpublished round.
+	}
+	if r.Round != nil {
+		status.Weight = r.Round.Roster[status.ID]
+	}
+	if !participant.IsAbsent {
+		status.TimeoutCount, status.IsPresent = participant.TimeoutCount, status.Weight > 0 && status.HasConnected
+	}
+}
+
+func (s *State) getRunStatus(r *Run, elapsed time.Duration) protocol.RunStatus {
 	status := protocol.RunStatus{
 		ID: r.ID, Name: r.Name, State: r.GetState(), Settings: r.Settings, ParameterCount: r.ParameterCount,
 		Version: r.GetVersion(), TrainedRoundCount: r.TrainedRoundCount, Losses: r.ListLossPoints(), LastPublication: r.LastPublication,
 	}
+	status.Experiment, status.IsArchived, status.LastMerge = r.Experiment, r.IsArchived, r.LastMerge
+	for _, member := range r.Members.ListMembers() {
+		status.Members = append(status.Members, s.GetMember(member).Name)
+	}
+	slices.Sort(status.Members)
+	if !r.IsArchived {
+		status.LossRegression, status.MemberTasks = r.getRegression(), r.summarizeTasks()
+	}
 	status.TrainedSeconds, status.Progress = r.TrainedTime.Seconds(), r.GetProgress()
 	result := r.GetResult()
 	status.CurrentLoss, status.ResultVersion, status.IsLastUnconfirmed = findCurrentLoss(status.Losses), result.Version, result.IsLastUnconfirmed
-	status.IsResultUndecided, status.IsResultPublic = result.IsUndecided, result.IsPublic
+	status.IsResultUndecided, status.IsResultPublic, status.IsResultPending = result.IsUndecided, result.IsPublic, result.IsUndecided && r.IsResultPending()
 	if best := r.Evaluation.BestVersion; best != nil && !status.Settings.Privacy.IsRequired() { // A short public text cannot rank versions.
 		status.BestVersion = new(*best)
-	}
-	if r.LastPublication != nil && r.LastPublication.SavedCount > 0 {
-		status.LastMerge = r.LastPublication
 	}
 	if rounds := slices.Collect(maps.Keys(r.Retained.Payloads)); len(rounds) > 0 {
 		status.OldestPayloadRound = slices.Min(rounds)

@@ -33,7 +33,7 @@ func (c *RecordTaskScores) computeDecision(s *State, _ *Command) (decision, erro
 	switch err := run.CheckPublished(c.Report.Version); {
 	case err != nil || (record.Version == c.Report.Version && slices.Equal(record.Scores, c.Report.Scores)):
 		return decision{}, err
-	case run != s.GetLastRun():
+	case run.IsArchived:
 		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "run %q takes no task scores, because a later run exists", run.Name)
 	case record.Count >= taskReportLimit:
 		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "member %d has already reported task scores %d times in this run", c.Member, record.Count)

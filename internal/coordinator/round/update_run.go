@@ -23,7 +23,7 @@ func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
 	if err != nil || run.Settings == c.Update.Settings {
 		return decision{}, err
 	}
-	if run != s.GetLastRun() {
+	if run.IsArchived {
 		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "cannot update run %q, because a later run exists", run.Name)
 	}
 	if err := run.checkUpdate(c.Update); err != nil {
@@ -84,6 +84,7 @@ func (r *Run) hasSavedUpdates() bool {
 func (s *State) CountRunMembers(run *Run) (rosterCount, availableCount, suspendedCount int) {
 	for _, member := range s.Members {
 		switch {
+		case !run.IncludesMember(member.ID):
 		case member.State == protocol.MemberSuspended:
 			suspendedCount++
 		case run.AdmitsMember(member):
@@ -125,7 +126,7 @@ func (s *State) checkPrivateExtension(run *Run, settings protocol.RunSettings) e
 		return nil
 	}
 	return protocol.NewRefusal(protocol.CodeConflict,
-		"cannot extend run %q, because its last round uses up privacy.epsilon; `sparsemerge run continue` starts a run with a further budget", run.Name)
+		"cannot extend run %q, because its last round uses up privacy.epsilon; `sparsemerge run continue --run %s` starts a run with a further budget", run.Name, run.ID)
 }
 
 // hasOpenedLastRound is also true while a last round that closed empty awaits its repetition.

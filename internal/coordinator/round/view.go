@@ -2,79 +2,94 @@ package round
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"sparsemerge/internal/format/protocol"
 )
 
-// ComputeViewTag returns a text that changes whenever the view of any member changes for a reason other than that
-// member's own state.
-func (s *State) ComputeViewTag() string {
-	run := s.GetLastRun()
-	return fmt.Sprintf("%s.%t", s.computeCommonTag(), run != nil && run.Round != nil && !run.Round.Closed && run.Round.needsSubstitutes())
+// View is a protocol.View with the messages that the caller signs into it, each of which may be nil.
+type View struct {
+	protocol.View
+	UnsignedDescriptor *protocol.Descriptor
+	UnsignedDisclosure *protocol.Disclosure
 }
 
-func (s *State) computeCommonTag() string {
-	if number := s.GetKeyEpoch().Number; number > 0 {
-		return fmt.Sprintf("%s.%d", s.computeRunTag(), number)
-	}
-	return s.computeRunTag()
+// ComputeViewTag returns a text that changes whenever the run changes the view of any member.
+func (r *Run) ComputeViewTag() string {
+	return fmt.Sprintf("%s.%t", r.computeCommonTag(), r.Round != nil && !r.Round.Closed && r.Round.needsSubstitutes())
 }
 
-func (s *State) computeRunTag() string {
-	run := s.GetLastRun()
-	if run == nil || run.Ending == protocol.RunRestored {
-		return string(protocol.RunNone)
-	}
-	tag := fmt.Sprintf("%s.%s.%d", run.ID, run.GetState(), run.GetVersion())
-	if run.Round != nil {
-		tag += fmt.Sprintf(".%t", run.Round.Closed)
+func (r *Run) computeCommonTag() string {
+	tag := fmt.Sprintf("%s.%s.%d", r.ID, r.GetState(), r.GetVersion())
+	if r.Round != nil {
+		tag += fmt.Sprintf(".%t", r.Round.Closed)
 	}
 	return tag
 }
 
-// BuildView returns the view of member, or of the operator if member is nil, and the descriptor that the caller signs
-// into it. elapsed is the time that has passed in the open round.
-func (s *State) BuildView(member *Member, elapsed time.Duration) (protocol.View, *protocol.Descriptor) {
-	view := protocol.View{Tag: s.computeCommonTag(), RunState: protocol.RunNone, Revocations: s.Revocations, KeyEpoch: s.GetKeyEpoch().Number}
-	view.Tag += s.Revocations.FormatTag()
+// isVisible takes nil for the operator.
+func (r *Run) isVisible(member *Member) bool {
+	return r.Ending != protocol.RunRestored && (member == nil || r.IncludesMember(member.ID))
+}
+
+// BuildView returns the view that member, or the operator if that is nil, has of an experiment or of the production run.
+// elapsed is the time that has passed in its open round.
+func (s *State) BuildView(experiment string, member *Member, elapsed time.Duration) View {
+	view := View{View: protocol.View{
+		Tag: string(protocol.RunNone), Experiment: experiment, RunState: protocol.RunNone, Revocations: s.Revocations, KeyEpoch: s.GetKeyEpoch().Number,
+	}}
 	if member != nil {
-		view.Tag += "." + string(member.State)
-		view.Member = protocol.MemberView{ID: member.ID, Name: member.Name, State: member.State, ContractCount: member.ContractCount}
-		view.Member.StateMark = new(member.StateMark)
+		view.Member = protocol.MemberView{ID: member.ID, Name: member.Name, State: member.State, ContractCount: member.ContractCount, StateMark: new(member.StateMark)}
 	}
-	run := s.GetLastRun()
-	if run == nil || run.Ending == protocol.RunRestored {
-		return view, nil
+	for _, run := range s.ListCurrentRuns() {
+		if !run.isVisible(member) {
+			continue
+		}
+		if run.Experiment != "" {
+			view.Experiments = append(view.Experiments, run.Experiment)
+		}
+		if run.Experiment == experiment {
+			view.addRun(run, elapsed)
+			if member != nil {
+				offer := s.getDisclosure(run, member) // Its other fields change only with the run, or change no minimum.
+				view.UnsignedDisclosure, view.Tag = offer, fmt.Sprintf("%s.%d.%t", view.Tag, offer.ComputeMinimumUpdates(offer.RosterCount), offer.HasUnequalWeights)
+			}
+		}
 	}
-	view.Run, view.RunState, view.Version, view.Manifest = run.ID, run.GetState(), run.GetVersion(), run.GetLastManifest()
-	view.ProtocolLevel, view.Rounds, view.Privacy = protocol.TrainerLevel, run.GetTotalRoundCount(), run.Settings.Privacy.GetRequirement()
-	view.SlowestLinkMbit = run.Settings.SlowestLinkMbit
-	participant := run.Participants[view.Member.ID]
-	view.Member.LastSavedRound, view.Member.Withdrawn = participant.LastSavedRound, participant.IsWithdrawn && !participant.IsDeclining
-	view.Member.TimeoutCount = participant.TimeoutCount
-	if view.Member.Declining, view.Member.Away = participant.IsDeclining, participant.IsAway; view.Member.Declining {
-		view.Tag += fmt.Sprintf(".declining.%t", participant.IsAway)
+	view.Tag += fmt.Sprintf(".%d%s.%s.%s", view.KeyEpoch, s.Revocations.FormatTag(), view.Member.State, strings.Join(view.Experiments, "."))
+	return view
+}
+
+func (v *View) addRun(run *Run, elapsed time.Duration) {
+	v.Tag = run.computeCommonTag()
+	v.Run, v.RunState, v.Version, v.Manifest = run.ID, run.GetState(), run.GetVersion(), run.GetLastManifest()
+	v.ProtocolLevel, v.Rounds, v.Privacy = protocol.TrainerLevel, run.GetTotalRoundCount(), run.Settings.Privacy.GetRequirement()
+	v.SlowestLinkMbit = run.Settings.SlowestLinkMbit
+	participant := run.Participants[v.Member.ID]
+	v.Member.LastSavedRound, v.Member.Withdrawn = participant.LastSavedRound, participant.IsWithdrawn && !participant.IsDeclining
+	v.Member.TimeoutCount = participant.TimeoutCount
+	if v.Member.Declining, v.Member.Away = participant.IsDeclining, participant.IsAway; v.Member.Declining {
+		v.Tag += fmt.Sprintf(".declining.%t", participant.IsAway)
 	} else if participant.IsWithdrawn {
-		view.Tag += ".withdrawn"
+		v.Tag += ".withdrawn"
 	}
 	round := run.Round
 	if round == nil {
-		return view, nil
+		return
 	}
-	if view.Member.Weight = round.Roster[view.Member.ID]; view.Member.Weight > 0 {
-		view.Member.NormBound = round.Descriptor.Plan.GetNormBound(view.Member.Weight)
+	if v.Member.Weight = round.Roster[v.Member.ID]; v.Member.Weight > 0 {
+		v.Member.NormBound = round.Descriptor.Plan.GetNormBound(v.Member.Weight)
 	}
-	if view.RoundOpen = !round.Closed; view.RoundOpen {
-		view.RemainingSeconds = max(0, round.GetDeadline()-elapsed).Seconds()
+	if v.RoundOpen = !round.Closed; v.RoundOpen {
+		v.RemainingSeconds = max(0, round.GetDeadline()-elapsed).Seconds()
 		if elapsed < round.Target {
-			view.TargetSeconds = max(time.Millisecond, round.getMemberTarget(view.Member.ID)-elapsed).Seconds()
+			v.TargetSeconds = max(time.Millisecond, round.getMemberTarget(v.Member.ID)-elapsed).Seconds()
 		}
-		if view.Member.IsStandby = round.isOnStandby(view.Member.ID); view.Member.IsStandby {
-			view.Tag += ".standby"
-			view.Member.HoldSeconds = max(0, round.Uploaders.Timeout-elapsed).Seconds()
+		if v.Member.IsStandby = round.isOnStandby(v.Member.ID); v.Member.IsStandby {
+			v.Tag += ".standby"
+			v.Member.HoldSeconds = max(0, round.Uploaders.Timeout-elapsed).Seconds()
 		}
 	}
-	descriptor := round.Descriptor
-	return view, &descriptor
+	v.UnsignedDescriptor = new(round.Descriptor)
 }

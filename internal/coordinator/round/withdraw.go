@@ -20,7 +20,7 @@ type Withdraw struct {
 
 func (c *Withdraw) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
-	if err != nil || run != s.GetLastRun() {
+	if err != nil || run.IsArchived {
 		return decision{}, err
 	}
 	participant := run.Participants[c.Member]
@@ -58,7 +58,7 @@ func (c *Withdraw) decideRejoin(s *State, run *Run) (decision, error) {
 	}
 	return newEffect(func(log auditor) {
 		member.Logged.Rejoins++
-		s.cancelWithdrawal(c.Member)
+		run.cancelWithdrawal(c.Member)
 		log(protocol.AuditRecord{Event: protocol.EventRejoined, Run: run.ID, Round: run.GetVersion() + 1, Member: c.Member})
 	}), nil
 }
@@ -68,9 +68,9 @@ func refuseRejoinLimit() error {
 }
 
 // cancelWithdrawal also follows a new invitation, because a thief may have withdrawn the member with its earlier key.
-func (s *State) cancelWithdrawal(member uint32) {
-	if run := s.GetLastRun(); run != nil && run.Participants[member].IsWithdrawn {
-		run.changeParticipant(member, func(participant *Participant) {
+func (r *Run) cancelWithdrawal(member uint32) {
+	if r.Participants[member].IsWithdrawn {
+		r.changeParticipant(member, func(participant *Participant) {
 			participant.IsWithdrawn, participant.IsDeclining, participant.IsAway, participant.WithdrawalReason = false, false, false, ""
 		})
 	}
@@ -105,12 +105,8 @@ func (s *State) closeWithoutDecliners(run *Run) {
 	round.Closed = remainingCount+awayCount < minimumCount || (remainingCount < minimumCount && rosterCount >= run.Settings.CountRequiredMembers(availableCount, false))
 }
 
-// GetDisclosure returns the disclosure that the last run offers to member, or nil if there is no run to join.
-func (s *State) GetDisclosure(member *Member) *protocol.Disclosure {
-	run := s.GetLastRun()
-	if member == nil || run == nil || run.Ending == protocol.RunRestored {
-		return nil
-	}
+// getDisclosure returns the disclosure that run offers to member.
+func (s *State) getDisclosure(run *Run, member *Member) *protocol.Disclosure {
 	otherCount := 0
 	if run.Round != nil {
 		otherCount = run.Round.Descriptor.RosterCount - int(min(1, run.Round.Roster[member.ID]))

@@ -58,10 +58,10 @@ type contact struct {
 	startTime, silenceStart time.Time
 	revision                uint64
 	hasFailed, isSilent     bool
-	// response is that of the last successful exchange, after which the store knew its payloads of run before nextRound.
-	response  placement.Response
-	run       protocol.RunID
-	nextRound uint32
+	// response is that of the last successful exchange, after which the store knew each run's payloads before nextRounds.
+	// nextRounds is nil if that exchange assigned nothing.
+	response   placement.Response
+	nextRounds map[protocol.RunID]uint32
 	// longestDuration is that of the slowest recent successful exchange, which ended at longestTime.
 	longestDuration time.Duration
 	longestTime     time.Time
@@ -188,44 +188,51 @@ func (s *Supervisor) startExchanges(ctx context.Context, revision uint64, names 
 		return
 	}
 	var common placement.Assignment
-	var nextRound uint32
-	payloads := map[uint32][]placement.Payload{} // by first round
-	getFirstRound := func(known *contact) uint32 {
-		if known.response.Revision == common.Directory.Revision && known.run == common.Run {
-			return known.nextRound
+	type suffix struct {
+		run        protocol.RunID
+		firstRound uint32
+	}
+	nextRounds, payloads := map[protocol.RunID]uint32{}, map[suffix][]placement.Payload{}
+	getFirstRounds := func(known *contact) map[protocol.RunID]uint32 {
+		if known.response.Revision == common.Directory.Revision {
+			return known.nextRounds
 		}
-		return 0
+		return nil
 	}
 	s.config.ReadState(func(state *round.State) {
 		common.Directory, common.Retention = state.Stores, append(state.GetRetention(), leases...)
-		if run := state.GetLastRun(); run != nil {
-			common.Run, nextRound = run.ID, run.GetVersion()+1
+		for _, run := range state.ListCurrentRuns() {
+			nextRounds[run.ID] = run.GetVersion() + 1
 			for _, address := range dueAddresses {
-				if firstRound := getFirstRound(s.contacts[address]); payloads[firstRound] == nil && names[address] != "" && !s.contacts[address].hasFailed {
-					payloads[firstRound] = run.ListPayloads(firstRound)
+				known := s.contacts[address]
+				if key := (suffix{run.ID, getFirstRounds(known)[run.ID]}); payloads[key] == nil && names[address] != "" && !known.hasFailed {
+					payloads[key] = run.ListPayloads(key.firstRound)
 				}
 			}
 		}
 	})
-	assigned := map[uint32]map[string][]placement.Payload{}
-	for firstRound, listed := range payloads {
-		assigned[firstRound] = common.Directory.AssignPayloads(listed)
+	assigned := map[suffix]map[string][]placement.Payload{}
+	for key, listed := range payloads {
+		assigned[key] = common.Directory.AssignPayloads(listed)
 	}
 	for _, address := range dueAddresses {
 		known, name, assignment := s.contacts[address], names[address], placement.Assignment{}
-		firstRound := getFirstRound(known)
+		firstRounds := getFirstRounds(known)
 		if _, isListed := common.Directory.FindStore(name); isListed && !known.hasFailed { // After a failure, it must first answer again.
 			assignment = common
-			assignment.Store, assignment.Payloads, assignment.IsIncremental = name, assigned[firstRound][name], firstRound > 0
+			assignment.Store, assignment.Payloads, assignment.IsIncremental = name, map[protocol.RunID][]placement.Payload{}, len(firstRounds) > 0
+			for run := range nextRounds {
+				assignment.Payloads[run] = assigned[suffix{run, firstRounds[run]}][name]
+			}
 		}
 		if known.isExchanging, known.startTime, known.revision = true, time.Now(), common.Directory.Revision; known.silenceStart.IsZero() {
 			known.silenceStart = known.startTime
 		}
-		go s.runExchange(ctx, known, address, name, assignment, nextRound)
+		go s.runExchange(ctx, known, address, name, assignment, nextRounds)
 	}
 }
 
-func (s *Supervisor) runExchange(ctx context.Context, known *contact, address, name string, assignment placement.Assignment, nextRound uint32) {
+func (s *Supervisor) runExchange(ctx context.Context, known *contact, address, name string, assignment placement.Assignment, nextRounds map[protocol.RunID]uint32) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	response, err := s.config.Exchange(ctx, address, name, assignment)
@@ -238,7 +245,7 @@ func (s *Supervisor) runExchange(ctx context.Context, known *contact, address, n
 		known.longestDuration, known.longestTime = duration, time.Now()
 	}
 	known.response, known.silenceStart, known.isSilent = response, time.Time{}, false
-	if known.run, known.nextRound = assignment.Run, nextRound; assignment.Store == "" {
-		known.nextRound = 0
+	if known.nextRounds = nextRounds; assignment.Store == "" {
+		known.nextRounds = nil
 	}
 }

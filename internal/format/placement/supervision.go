@@ -33,10 +33,9 @@ type Assignment struct {
 	Store     string    `json:"store"`
 	Directory Directory `json:"directory"`
 	Retention Retention `json:"retention"`
-	// Payloads are those of Run that the store must have. If IsIncremental, they add to the earlier ones of the same revision.
-	Run           protocol.RunID `json:"run"`
-	Payloads      []Payload      `json:"payloads"`
-	IsIncremental bool           `json:"is_incremental,omitzero"`
+	// Payloads are those that the store must have, by run. If IsIncremental, they add to the earlier ones of the same revision.
+	Payloads      map[protocol.RunID][]Payload `json:"payloads"`
+	IsIncremental bool                         `json:"is_incremental,omitzero"`
 }
 
 // Report is a store's description of itself.

@@ -23,6 +23,8 @@ type Evaluation struct {
 	IsPreview bool `json:"is_preview,omitzero"`
 	// Damage measures, on public data, a harm that Loss does not show, such as answers that no longer end.
 	Damage float64 `json:"damage,omitzero"`
+	// TokenCount is the number of tokens on which the member has trained in the run. Only the operator's status shows it.
+	TokenCount uint64 `json:"token_count,omitzero"`
 }
 
 // ValidateFields refuses values that are negative or too large.

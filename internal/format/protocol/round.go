@@ -60,7 +60,7 @@ type Receipt struct {
 
 func (Receipt) getSigningContext() string { return "sparsemerge receipt\n" }
 
-// View is one member's linearizable view of the current run. Its fields other than Disclosure and Descriptor are protected by TLS only.
+// View is one member's linearizable view of the production run or of one experiment. Its fields other than Disclosure and Descriptor are protected by TLS only.
 type View struct {
 	// Tag changes when the run state, version, round state, coordinators, revocations, the member's state or IsStandby changes.
 	Tag          string   `json:"tag"`
@@ -73,6 +73,10 @@ type View struct {
 	Revocations Revocations `json:"revocations,omitempty"`
 	// KeyEpoch is the Number of the newest KeyEpoch. A change changes Tag.
 	KeyEpoch uint64 `json:"key_epoch,omitzero"`
+
+	// Experiment repeats ParameterExperiment. Experiments names all that include the member; a change changes Tag.
+	Experiment  string   `json:"experiment,omitzero"`
+	Experiments []string `json:"experiments,omitempty"`
 
 	Run      RunID    `json:"run,omitzero"` // zero while RunState is RunNone
 	RunState RunState `json:"run_state"`
@@ -143,6 +147,10 @@ const ParameterReadiness = "readiness"
 // ParameterLeadSeconds is the optional query parameter of RouteView by which a member reports the time that it needs
 // from the end of training to the end of an upload.
 const ParameterLeadSeconds = "lead_seconds"
+
+// ParameterIdleReason is the optional query parameter of RouteView by which a member tells the operator why it does not
+// train, in at most MaximumIdleReasonSize bytes without control characters.
+const ParameterIdleReason, MaximumIdleReasonSize = "idle_reason", 200
 
 // Readiness values.
 const (

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
+	"slices"
 
 	"sparsemerge/internal/format/digest"
 )
@@ -185,17 +186,37 @@ type RunRequest struct {
 	Settings      RunSettings   `json:"settings"`
 	Specification digest.Digest `json:"specification"`
 	Checkpoint    digest.Digest `json:"checkpoint"`
+	// IsExperiment makes the run the current one of the experiment Name, beside the production run.
+	IsExperiment bool `json:"is_experiment,omitzero"`
+	// Members names the only members of the run. If it is empty, the run has all, also those who join later.
+	Members []string `json:"members,omitempty"`
 }
 
-// ValidateFields refuses a request with a zero id, an invalid name or invalid settings.
+// GetExperiment returns the name of the experiment, or "" for a production run.
+func (r RunRequest) GetExperiment() string {
+	if r.IsExperiment {
+		return r.Name
+	}
+	return ""
+}
+
+// ValidateFields refuses a request with a zero id, an invalid name, invalid settings or too few members.
 func (r RunRequest) ValidateFields() error {
 	if r.Run.IsZero() {
 		return NewRefusal(CodeMalformed, "run id must not be zero")
 	}
-	if err := ValidateName(r.Name); err != nil {
+	if err := cmp.Or(ValidateName(r.Name), r.Settings.ValidateFields()); err != nil {
 		return err
 	}
-	return r.Settings.ValidateFields()
+	count := len(slices.Compact(slices.Sorted(slices.Values(r.Members))))
+	if required := r.Settings.CountRequiredMembers(count, true); count > 0 && count < required {
+		return NewRefusal(CodeMalformed, "members has %d names, but the first round needs %d; name more members, or lower minimum_updates and minimum_members, "+
+			"which reveals more of each member's update", count, required)
+	}
+	if r.IsExperiment {
+		return ValidateExperiment(r.Name)
+	}
+	return nil
 }
 
 // RunAction is an operator action on a run.

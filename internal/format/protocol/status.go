@@ -10,9 +10,12 @@ import (
 
 // Status is the operator's view of the cluster.
 type Status struct {
-	Runs    []RunStatus    `json:"runs"` // oldest first; only the last can be active
-	Members []MemberStatus `json:"members"`
-	// RefusalCounts cover the life of the cluster, and RunRefusals the time since the last run was created.
+	// Runs ends with the selected run, after the earlier ones of the same experiment or of production.
+	Runs []RunStatus `json:"runs"`
+	// OtherRuns has all the others, oldest first and without their Losses.
+	OtherRuns []RunStatus    `json:"other_runs"`
+	Members   []MemberStatus `json:"members"`
+	// RefusalCounts cover the life of the cluster, and RunRefusals the time since the production run was created.
 	RefusalCounts
 	RunRefusals RefusalCounts      `json:"run_refusals"`
 	Replicas    []ReplicaStatus    `json:"replicas"`
@@ -20,6 +23,19 @@ type Status struct {
 	Stores      []StoreStatus      `json:"stores"`
 	// IsKeyRotationDue is that of SigningKeyState.
 	IsKeyRotationDue bool `json:"is_key_rotation_due,omitzero"`
+}
+
+// GetSelectedRun returns the last of Runs.
+func (s Status) GetSelectedRun() (run RunStatus, exists bool) {
+	if len(s.Runs) == 0 {
+		return run, false
+	}
+	return s.Runs[len(s.Runs)-1], true
+}
+
+// ListRuns returns Runs and then OtherRuns.
+func (s Status) ListRuns() []RunStatus {
+	return append(append([]RunStatus{}, s.Runs...), s.OtherRuns...)
 }
 
 // RefusalCounts count the refused requests by reason, and the updates that arrived after their round had closed.
@@ -41,8 +57,13 @@ func (c *RefusalCounts) AddCounts(other RefusalCounts) {
 
 // RunStatus summarizes one run.
 type RunStatus struct {
-	ID             RunID       `json:"id"`
-	Name           string      `json:"name"`
+	ID   RunID  `json:"id"`
+	Name string `json:"name"`
+	// Experiment is Name, or empty for a production run. Members is that of the RunRequest.
+	Experiment string   `json:"experiment,omitzero"`
+	Members    []string `json:"members,omitempty"`
+	// IsArchived is true once a later run has replaced this one.
+	IsArchived     bool        `json:"is_archived,omitzero"`
 	State          RunState    `json:"state"`
 	Settings       RunSettings `json:"settings"`
 	ParameterCount int         `json:"parameter_count"`
@@ -110,10 +131,16 @@ type Publication struct {
 	EntryCounts map[string]int64 `json:"entry_counts"`
 }
 
-// MemberStatus summarizes one member. Its round counts refer to the last run.
+// MemberStatus summarizes one member. Its round counts refer to the selected run.
 type MemberStatus struct {
 	// LossGain is how far the member's newest held-out loss is below the base model's. A private member has none.
 	LossGain *float64 `json:"loss_gain,omitempty"`
+	// TokenCount is what the member has reported with its evaluations. A private member has none.
+	TokenCount uint64 `json:"token_count,omitzero"`
+	// IsOutsideRun is true if the run names its members, and not this one.
+	IsOutsideRun bool `json:"is_outside_run,omitzero"`
+	// IdleReason is the ParameterIdleReason that the member's agent reports now.
+	IdleReason string `json:"idle_reason,omitzero"`
 
 	ID            uint32            `json:"id"`
 	Name          string            `json:"name"`
@@ -147,12 +174,12 @@ type MemberStatus struct {
 
 	// Weight is ContractCount after the run's caps. It is 0 unless the member is in the unpublished round's roster.
 	Weight uint32 `json:"weight,omitempty"`
-	// Withdrawn is true if the member has left the last run.
+	// Withdrawn is true if the member has left the run.
 	Withdrawn        bool   `json:"withdrawn,omitempty"`
 	WithdrawalReason string `json:"withdrawal_reason,omitempty"`
 	// Away is true with Withdrawn if the member has announced an ordinary absence, from which it returns by itself.
 	Away bool `json:"away,omitempty"`
-	// WeightLimited is true while screening lowers the member's weight in the rosters of the last run.
+	// WeightLimited is true while screening lowers the member's weight in the rosters of the run.
 	WeightLimited bool `json:"weight_limited,omitempty"`
 	MemberActivity
 
@@ -169,7 +196,7 @@ const (
 	RoundNotInRoster = "-"
 )
 
-// MemberActivity is a member's history in the last run.
+// MemberActivity is a member's history: its rounds in the selected run, and its part of Status.RunRefusals.
 type MemberActivity struct {
 	// RecentRounds has one character for each recent round; the last is the round of the newest version.
 	RecentRounds string                  `json:"recent_rounds,omitempty"`
@@ -244,8 +271,6 @@ type ReplicaReport struct {
 	Aggregators []AggregatorStatus `json:"aggregators"`
 	// ContactSeconds maps a member id to the time since its last request to this replica.
 	ContactSeconds map[uint32]float64 `json:"contact_seconds"`
-	// RequiredLinkMbit maps a member id to MemberStatus.RequiredLinkMbit.
-	RequiredLinkMbit map[uint32]float64 `json:"required_link_mbit,omitempty"`
 }
 
 // ReplicaReplacement replaces voter OldID with a new voter.
@@ -274,9 +299,11 @@ type AuditRecord struct {
 	Code     Code      `json:"code,omitempty"`
 	// TrainedSeconds is set on EventPublished: the run's training time up to that version.
 	TrainedSeconds float64 `json:"trained_seconds,omitzero"`
-	// Subject and Settings are set on EventRunCreated.
-	Subject  Subject      `json:"subject,omitzero"`
-	Settings *RunSettings `json:"settings,omitempty"`
+	// Subject, Settings, IsExperiment and Members are set on EventRunCreated.
+	Subject      Subject      `json:"subject,omitzero"`
+	Settings     *RunSettings `json:"settings,omitempty"`
+	IsExperiment bool         `json:"is_experiment,omitzero"`
+	Members      []string     `json:"members,omitempty"`
 	// Count is set on EventRefusalsCounted.
 	Count  uint64 `json:"count,omitempty"`
 	Detail string `json:"detail,omitempty"`

@@ -47,7 +47,7 @@ func (w *Workload) isOwnMember(member protocol.MemberStatus) bool {
 }
 
 func listActiveRuns(status protocol.Status) []protocol.RunStatus {
-	return slices.DeleteFunc(status.Runs, func(run protocol.RunStatus) bool {
+	return slices.DeleteFunc(status.ListRuns(), func(run protocol.RunStatus) bool {
 		return run.State == protocol.RunFinished || run.State == protocol.RunRestored
 	})
 }

@@ -83,7 +83,7 @@ func (w *Workload) ReleaseCluster(ctx context.Context) error {
 		return fmt.Errorf("the cluster has an active run or member whose name does not start with %q; use a cluster that is set up for benchmarks", namePrefix)
 	}
 	if len(runs) > 0 {
-		if _, err := w.operator.ControlRun(ctx, protocol.ActionStop); err != nil {
+		if _, err := w.operator.ControlRun(ctx, "", protocol.ActionStop); err != nil {
 			return fmt.Errorf("stop run %s: %w", runs[0].ID, err)
 		}
 	}

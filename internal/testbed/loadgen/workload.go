@@ -159,7 +159,7 @@ func (w *Workload) CheckEnd(ctx context.Context) (auditRecordCount uint64, err e
 		trainer.Stop()
 	}
 	w.Checker.ExpectStop()
-	run, err := w.operator.ControlRun(ctx, protocol.ActionStop)
+	run, err := w.operator.ControlRun(ctx, "", protocol.ActionStop)
 	if err != nil {
 		return 0, fmt.Errorf("stop the run: %w", err)
 	}

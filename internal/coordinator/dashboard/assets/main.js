@@ -5,7 +5,7 @@ import { createBadge, updateContent } from "./elements.js";
 import { renderLoss } from "./loss.js";
 import { renderMemberDetail } from "./member-detail.js";
 import { renderMembers } from "./members.js";
-import { renderRound, renderSummary } from "./run.js";
+import { renderOtherRuns, renderRound, renderSummary } from "./run.js";
 import { renderTasks } from "./tasks.js";
 
 const pollMilliseconds = 1500;
@@ -40,6 +40,7 @@ function renderReport(report) {
   run = report.runs.at(-1);
   evaluation = report.evaluation;
   renderSummary(run, report.members);
+  renderOtherRuns(report.other_runs ?? []);
   renderRound(run, report.members);
   renderShards(report.aggregators ?? [], run?.last_merge?.entry_counts ?? {});
   renderRefusals(report.run_refusals, report.members);
@@ -64,7 +65,7 @@ function renderOverdueReport() {
 // fetchReport returns either a report or the message of the failure.
 async function fetchReport() {
   try {
-    const response = await fetch("report.json", { signal: AbortSignal.timeout(timeoutMilliseconds) });
+    const response = await fetch(`report.json${location.search}`, { signal: AbortSignal.timeout(timeoutMilliseconds) });
     const isReport = response.headers.get("Content-Type") === "application/json";
     return isReport ? { report: await response.json() } : { failure: await response.text() };
   } catch {

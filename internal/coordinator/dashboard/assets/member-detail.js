@@ -24,6 +24,7 @@ function createFacts(member) {
     "Contracts": formatCount(member.contract_count),
     "Weight in this round": member.weight ? formatCount(member.weight) : "–",
     "Saved": `${member.saved_count} of ${member.eligible_count} rounds`,
+    "Trained tokens": member.token_count ? formatCount(member.token_count) : "–",
     "Held-out loss gain": member.loss_gain?.toFixed(3) ?? "–",
     "Last saved round": member.last_saved_round || "–",
     "Longest gap": member.longest_missed_streak,
@@ -48,7 +49,7 @@ function createRounds(member) {
 
 function createRefusals(member) {
   const entries = Object.entries(member.refusals ?? {}).sort(([, left], [, right]) => right.count - left.count);
-  if (entries.length === 0) return createSection("Refused updates", createElement("p", {}, "None in this run."));
+  if (entries.length === 0) return createSection("Refused updates", createElement("p", {}, "None."));
   const items = entries.map(([code, refusals]) => createElement(
     "li", {},
     createElement("strong", {}, `${formatCount(refusals.count)} × ${code}`),

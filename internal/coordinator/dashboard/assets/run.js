@@ -44,9 +44,15 @@ function createPrivacyBadge({ privacy }) {
   return privacy?.epsilon ? createBadge("accent", `private, ε = ${privacy.epsilon}`) : createBadge("neutral", "not private");
 }
 
+// renderOtherRuns links to the page of each run that is not archived.
+export function renderOtherRuns(runs) {
+  const createLink = (run) => createElement("a", { href: run.experiment ? `?run=${run.experiment}` : "." }, `${run.name} (${run.experiment ? "experiment" : "production"}, ${run.state})`);
+  updateContent("runs", runs.filter((run) => !run.is_archived).map(createLink));
+}
+
 export function renderSummary(run, members) {
   updateContent("run-name", run?.name ?? "No run");
-  updateContent("run-state", run ? [createBadge(runTones[run.state] ?? "neutral", run.state), " ", createPrivacyBadge(run.settings)] : []);
+  updateContent("run-state", run ? [createBadge(runTones[run.state] ?? "neutral", run.state), " ", createPrivacyBadge(run.settings), ...(run.experiment ? [" ", createBadge("neutral", "experiment")] : [])] : []);
   const activeCount = members.filter((member) => member.display_state === "active").length;
   const outOfContactCount = members.filter((member) => member.out_of_contact).length;
   const merge = run?.last_merge;
