@@ -20,7 +20,7 @@ func newExportCommand() *cobra.Command {
 		Use:   "export DIRECTORY",
 		Short: "Write a version as a PEFT adapter directory",
 		Long: "Download a version, verify it against its signed manifest, and write a directory that\n" +
-			"PeftModel.from_pretrained loads. The default is the result of the newest run, or its best version while it\n" +
+			"PeftModel.from_pretrained loads. The default is the result of the run, or its best version while it\n" +
 			"is active. If the result is undecided, name a version. README.md in DIRECTORY describes it.",
 		Example: "  sparsemerge export adapter",
 		Args:    cobra.ExactArgs(1),

@@ -123,7 +123,7 @@ func (s *scenario) runStep() string {
 	if output, isQuery := s.runQuery(); isQuery {
 		return output
 	}
-	run := s.state.GetCurrentRun("")
+	run := s.state.GetCurrentRun(s.getText("experiment", ""))
 	switch name := s.getText("name", ""); s.step.Cmd {
 	case "add-members":
 		for range s.getNumber("count", 0) {
@@ -201,8 +201,13 @@ func (s *scenario) createRun() string {
 	settings.MinimumUpdates, settings.WeightCapRatio, settings.TrainingSeconds, settings.Overlap = 1, 0, 60, false
 	settings = s.parseSettings(settings)
 	id := protocol.RunID{byte(len(s.state.Runs) + 1)}
+	request := protocol.RunRequest{
+		Run: id, Name: s.getText("experiment", "test"), IsExperiment: s.step.HasArg("experiment"), Settings: settings,
+		Specification: computeDigest(id), Checkpoint: computeDigest(id, "checkpoint", 0),
+	}
+	s.step.MaybeScanArgs(s.t, "members", &request.Members)
 	return s.applyCommand(round.Command{CreateRun: &round.CreateRun{
-		Request:        protocol.RunRequest{Run: id, Name: "test", Settings: settings, Specification: computeDigest(id), Checkpoint: computeDigest(id, "checkpoint", 0)},
+		Request:        request,
 		ParameterCount: 1000, CheckpointSize: 25, Manifest: computeDigest(id, "manifest", 0),
 	}})
 }
@@ -282,7 +287,7 @@ func (s *scenario) runRoundStep(run *round.Run, number uint32) string {
 }
 
 func (s *scenario) runQuery() (output string, isQuery bool) {
-	run := s.state.GetCurrentRun("")
+	run := s.state.GetCurrentRun(s.getText("experiment", ""))
 	var text strings.Builder
 	switch s.step.Cmd {
 	case "show-run":
@@ -290,6 +295,11 @@ func (s *scenario) runQuery() (output string, isQuery bool) {
 		if current := run.Round; current != nil {
 			fmt.Fprintf(&text, "round %d: closed %t, elapsed %s, quorum %d, roster %v, saved %v\n", current.Descriptor.Round, current.Closed,
 				current.Elapsed, current.Descriptor.QuorumCount, current.Roster, slices.Sorted(maps.Keys(current.Saved)))
+		}
+	case "show-runs":
+		for index, kept := range s.state.GetRetention() {
+			run := s.state.Runs[index]
+			fmt.Fprintf(&text, "%s: %s, archived %t, keeps payloads %t\n", run.Name, run.GetState(), run.IsArchived, kept.Last > 0)
 		}
 	case "show-schedule":
 		current := run.Round
@@ -305,7 +315,7 @@ func (s *scenario) runQuery() (output string, isQuery bool) {
 		}
 	case "show-views":
 		for _, member := range s.state.Members {
-			view := s.state.BuildView("", member, s.getSeconds("seconds"))
+			view := s.state.BuildView(s.getText("experiment", ""), member, s.getSeconds("seconds"))
 			fmt.Fprintf(&text, "%d: %s, run %s, standby %t for %.1fs\n", member.ID, view.Member.State, view.RunState, view.Member.IsStandby, view.Member.HoldSeconds)
 		}
 	case "show-retained":

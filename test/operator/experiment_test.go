@@ -1,0 +1,52 @@
+package operator_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/coordinator/health"
+	"sparsemerge/internal/format/protocol"
+)
+
+func TestCommandsActOnTheProductionRunUnlessTheyNameAnExperiment(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := []*firm{c.inviteFirm("Adler, Roth"), c.inviteFirm("second")}
+	c.writeAdapter("initial")
+	c.writeAdapterOfSize("small", 1000)
+	create := func(arguments ...string) []string {
+		return append([]string{"run", "create", "--adapter", "small", "--set", "minimum_members=1", "--set", "minimum_updates=1"}, arguments...)
+	}
+	c.expectError(1, "experiment name is", create("--experiment", "../trial")...)
+	c.expectError(1, "experiment name is", create("--experiment", "trial.")...)
+	c.expectError(1, "name \"\" has 0 characters", create("--experiment", "")...)
+	c.expectError(1, "--members is empty", create("--members", "")...)
+	c.expectError(4, `no member is named "Adler"`, create("--members", "Adler, Roth")...)
+	c.expectError(1, "members has 1 names, but the first round needs 6", "run", "create", "--adapter", "small", "--members", "second")
+	first := runJSON[protocol.RunStatus](c.shell, create("--experiment", "trial", "--members", `"Adler, Roth"`)...)
+	c.expectError(4, "no production run", "run", "stop")
+	c.expectError(4, "no production run", "export", "exported")
+
+	production := c.createRun("initial")
+	second := runJSON[protocol.RunStatus](c.shell, "run", "continue", "--run", "trial")
+	require.NotEqual(t, first.ID, second.ID)
+	require.Equal(t, []any{"trial", []string{"Adler, Roth"}}, []any{second.Experiment, second.Members})
+	c.expectError(1, "an experiment keeps its name", "run", "continue", "--run", "trial", "--name", "other")
+	c.expectError(4, "cannot both have the name", "run", "continue", "--name", "trial")
+	c.runCommand("run", "update", "--run", "trial", "--rounds", "7")
+	c.runCommand("run", "pause", "--run", "trial")
+	trained := c.trainRound(firms...)
+	require.Equal(t, []any{production.ID, protocol.RunRunning, production.Settings}, []any{trained.ID, trained.State, trained.Settings})
+
+	require.Regexp(t, `Other run +trial \(experiment of 1 members\), paused`, c.runCommand("status"))
+	report := runJSON[health.Report](c.shell, "status", "--run", "trial")
+	require.Equal(t, []any{second.ID, 7, production.ID}, []any{report.Runs[1].ID, report.Runs[1].Settings.Rounds, report.OtherRuns[0].ID})
+	require.Regexp(t, `second +not in the run`, c.runCommand("member", "list", "--run", "trial"))
+	require.NotContains(t, c.runCommand("audit", "--run", "trial"), protocol.EventPublished)
+	require.Len(t, runJSON[[]protocol.RunStatus](c.shell, "run", "list"), 3)
+	c.runCommand("export", "production")
+	c.runCommand("export", "experiment", "--run", "trial")
+	require.Len(t, c.readAdapter("production"), parameterCount)
+	require.Equal(t, c.readAdapter("small"), c.readAdapter("experiment"))
+}
