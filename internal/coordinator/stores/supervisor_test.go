@@ -14,6 +14,7 @@ import (
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/placement"
+	"sparsemerge/internal/format/protocol"
 )
 
 const storeCount = 4
@@ -61,7 +62,9 @@ func (l *testLeader) exchange(ctx context.Context, address, _ string, assignment
 		report.Revision = assignment.Directory.Revision
 	}
 	l.reports[address] = report
-	l.payloadCounts[address] += len(assignment.Payloads)
+	for _, payloads := range assignment.Payloads {
+		l.payloadCounts[address] += len(payloads)
+	}
 	l.mutex.Unlock()
 	select {
 	case <-time.After(delay):
@@ -125,5 +128,10 @@ func TestStoreGetsTheRetainedPayloadsOncePerProcess(t *testing.T) {
 		l.reports["aggregator-0"] = placement.Report{Instance: "restarted"}
 		l.runFor(5 * time.Second)
 		require.Equal(t, 2, l.payloadCounts["aggregator-0"])
+		experiment := *l.state.Runs[0]
+		experiment.ID, experiment.Experiment = protocol.RunID{1}, "trial"
+		l.state.Runs = append(l.state.Runs, &experiment)
+		l.runFor(5 * time.Second)
+		require.Equal(t, 3, l.payloadCounts["aggregator-0"], "only the new run's payload is sent")
 	})
 }
