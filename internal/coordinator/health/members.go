@@ -22,11 +22,13 @@ func AnnotateMembers(members []protocol.MemberStatus, now time.Time) []protocol.
 	annotated := make([]protocol.MemberStatus, len(members))
 	for index, member := range members {
 		member.DisplayState, member.OutOfContact = string(member.State), isOutOfContact(member)
-		if member.State == protocol.MemberActive && member.IsOutsideRun {
+		switch {
+		case member.State != protocol.MemberActive:
+		case member.IsOutsideRun:
 			member.DisplayState = "not in the run"
-		} else if member.State == protocol.MemberActive && member.Away {
+		case member.Away:
 			member.DisplayState = "away"
-		} else if member.State == protocol.MemberActive && member.Withdrawn {
+		case member.Withdrawn:
 			member.DisplayState = "withdrawn"
 		}
 		member.Note = strings.Join(listNotes(member, now), "; ")

@@ -150,7 +150,10 @@ const ParameterLeadSeconds = "lead_seconds"
 
 // ParameterIdleReason is the optional query parameter of RouteView by which a member tells the operator why it does not
 // train, in at most MaximumIdleReasonSize bytes without control characters.
-const ParameterIdleReason, MaximumIdleReasonSize = "idle_reason", 200
+const (
+	ParameterIdleReason   = "idle_reason"
+	MaximumIdleReasonSize = 200
+)
 
 // Readiness values.
 const (
