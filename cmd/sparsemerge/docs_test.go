@@ -65,7 +65,7 @@ func listLeafCommands(command *cobra.Command) (leaves []*cobra.Command) {
 func TestEveryCommandIsDocumented(t *testing.T) {
 	reference := readDocument(t, "cli.md")
 	for _, command := range listLeafCommands(newRootCommand()) {
-		require.Regexp(t, "\\| `"+command.CommandPath()+"[ `]", reference)
+		require.Regexp(t, "(?m)^\\| [^|]*`"+strings.TrimPrefix(command.CommandPath(), "sparsemerge ")+"`", reference)
 	}
 }
 
