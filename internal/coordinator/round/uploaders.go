@@ -79,7 +79,12 @@ func (r *Round) needsSubstitutes() bool {
 
 // isOnStandby reports whether the open round does not need the update of member.
 func (r *Round) isOnStandby(member uint32) bool {
-	return r.Roster[member] > 0 && !r.Uploaders.Selected.HasMember(member) && !r.hasArrived(member) && !r.needsSubstitutes()
+	return r.isUnselected(member) && !r.needsSubstitutes()
+}
+
+// isUnselected reports whether a member of the roster is neither selected nor has sent its update.
+func (r *Round) isUnselected(member uint32) bool {
+	return r.Roster[member] > 0 && !r.Uploaders.Selected.HasMember(member) && !r.hasArrived(member)
 }
 
 // deselectMember ends the turn of a member that will not upload in the unpublished round.

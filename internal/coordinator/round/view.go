@@ -86,6 +86,7 @@ func (v *View) addRun(run *Run, elapsed time.Duration) {
 		if elapsed < round.Target {
 			v.TargetSeconds = max(time.Millisecond, round.getMemberTarget(v.Member.ID)-elapsed).Seconds()
 		}
+		v.Member.IsSubstitute = round.isUnselected(v.Member.ID) && round.needsSubstitutes()
 		if v.Member.IsStandby = round.isOnStandby(v.Member.ID); v.Member.IsStandby {
 			v.Tag += ".standby"
 			v.Member.HoldSeconds = max(0, round.Uploaders.Timeout-elapsed).Seconds()

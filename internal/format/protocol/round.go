@@ -119,6 +119,8 @@ type MemberView struct {
 	// HoldSeconds is the time until the round's timeout.
 	IsStandby   bool    `json:"standby,omitzero"`
 	HoldSeconds float64 `json:"hold_seconds"`
+	// IsSubstitute is true while the open round needs the update of a member that it had not selected.
+	IsSubstitute bool `json:"substitute,omitzero"`
 	// NormBound is the largest L2 norm of the member's saved update, which exceeds Plan.NormBound at a low Weight.
 	NormBound float64 `json:"norm_bound,omitzero"`
 	// ContractCount is the count that the operator declared for the member.
