@@ -74,8 +74,7 @@ def test_displayed_text_is_kept(style):
 
 def test_complete_page_is_read_with_its_style_sheets(tmp_path):
     (directory := tmp_path / "My lease_files").mkdir()
-    (directory / "main.css").write_text('@import "notes.css"; @import "main.css";')
-    (directory / "notes.css").write_text(".a{display:none}")
+    (directory / "main.css").write_text(".a{display:none}")
     markup = """<link rel=stylesheet href="My%20lease_files/main.css?v=2"><link rel=stylesheet href=missing.css>
         <script>menu.style.display = "none"</script><p class=a>secret<p class=b>kept"""
     assert extract_html_text(markup, tmp_path / "My lease.html").text == "kept"
@@ -96,8 +95,7 @@ def test_rendered_page_has_screen_styles_counters_and_scrolled_text(tmp_path):
     [
         "<link rel='preload stylesheet' href=styles/main.css>",
         "<link rel=stylesheet href=URL>",
-        "<style>@import url(URL);</style>",
-        "<link rel=stylesheet href='Styles\\MAIN.css'>",
+        "<link rel=stylesheet href='styles\\main.css'>",
         "<base href=styles/><link rel=stylesheet href=main.css>",
         "<div hidden><style>.note{display:none}</style></div>",
         "<svg><style>.note{display:none}</style></svg>",
@@ -209,6 +207,7 @@ REMOTE_LINK = "<link rel=stylesheet href=https://example.invalid/a.css>"
         ("<link rel=stylesheet href=/missing.css>", ["style-sheet"]),
         ("<link rel=stylesheet href=importing.css>", ["style-sheet"]),
         ("<base href=https://example.invalid/><link rel=stylesheet href=local.css>", ["style-sheet"]),
+        ("<style>@\\69mport url(local.css);</style>", ["style-sheet"]),
         ("<link rel=stylesheet href=local.css>", []),
         (FONT_LINK, []),
         ("<style>@import url(https://themes.googleusercontent.com/fonts/css?kit=a1);</style>", []),

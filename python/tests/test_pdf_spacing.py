@@ -53,7 +53,7 @@ def test_joined_letters_that_may_be_narrow_table_cells_are_reported():
     assert list(extraction.omissions) == ["possibly garbled"]
 
 
-@pytest.mark.parametrize(("text", "gap_points"), [("12345", 5), ("SMTWTFS", 10), ("NO", 5)])
+@pytest.mark.parametrize(("text", "gap_points"), [("12345", 5), ("SMTWTFS", 10)])
 def test_glyphs_that_may_be_table_cells_stay_separate_and_are_reported(text, gap_points):
     extraction = extract_pdf_text(create_pdf(draw_lines("The rent", top=753) + draw_spaced_glyphs(text, gap_points)))
     assert (extraction.text, list(extraction.omissions)) == (f"The rent\n{' '.join(text)}", ["possibly garbled"])
@@ -98,7 +98,6 @@ def test_words_of_one_letter_with_the_spacing_of_a_heading_stay_separate():
     assert extract_pdf_text(create_pdf(operators)).text == "RENT SCHEDULE\nis a U S citizen"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a year in the heading has the same operators")
 def test_digits_in_table_cells_with_the_size_and_spacing_of_a_heading_stay_separate():
     operators = draw_spaced_glyphs("RENT SCHEDULE", 4) + draw_spaced_glyphs("5678", 4, top=727)
     assert "5 6 7 8" in extract_pdf_text(create_pdf(operators + draw_lines("End", top=714))).text

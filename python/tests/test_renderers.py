@@ -11,8 +11,7 @@ import urllib.parse
 import psutil
 import pytest
 from consortium import TIMEOUT_SECONDS
-from document_files import create_open_document, create_word_file, format_paragraph
-from PIL import Image
+from document_files import create_open_document, create_word_file, format_paragraph, list_doubts
 
 from sparsemerge.documents import renderers
 from sparsemerge.documents.contracts import read_file
@@ -142,17 +141,35 @@ def test_libreoffice_adds_no_text_of_a_linked_file(tmp_path):
 def test_chromium_adds_no_text_of_a_linked_file(tmp_path):
     picture = '<svg xmlns="http://www.w3.org/2000/svg" width="200" height="50"><text y="30">secret</text></svg>'
     (tmp_path / "chart.svg").write_text(picture)
-    (tmp_path / "main.css").write_text(f"""
-        :root{{--name:"secret"}} p::before{{content:var(--name)}} p::after{{content:"secret"}}
-        div{{height:60px;background:url(chart.svg)}}
-        nav{{height:60px;background:url('data:image/svg+xml,{picture}')}}""")
-    markup = """<link rel=stylesheet href=main.css><p>Rent</p><img src=chart.svg><img srcset=chart.svg><div></div>
-        <nav></nav><h1 style="height:60px;background:image-set('chart.svg' 1x)"></h1>"""
-    extraction = extract_html_text(markup, tmp_path / "lease.html")
-    assert (extraction.text, list(extraction.omissions)) == ("Rent", ["partly unsupported"])
-
-
-def test_linked_raster_image_covers_text(tmp_path):
-    Image.new("RGB", (300, 60)).save(tmp_path / "bar.gif")
-    markup = "<p>secret<img src=bar.gif style='position:absolute;left:0;top:0'><p style='margin-top:90px'>Rent"
+    markup = """<p style="clip-path:inset(0)">Rent</p><img src=chart.svg><img srcset=chart.svg>
+        <div style="height:60px;background:url(chart.svg)"></div>
+        <h1 style="height:60px;background:image-set('chart.svg' 1x)"></h1>"""
     assert extract_html_text(markup, tmp_path / "lease.html").text == "Rent"
+
+
+@pytest.mark.parametrize(
+    "sheet",
+    [
+        "p::after{content:'(' 'secret'}",
+        ':root{--name:"secret"} p::before{content:var(--name)}',
+        "p{background-image:url('data:image/svg+xml,<svg/>')}",
+    ],
+)
+def test_linked_style_sheet_that_may_add_words_is_doubtful(sheet, tmp_path):
+    (tmp_path / "main.css").write_text(sheet)
+    extraction = extract_html_text("<link rel=stylesheet href=main.css><p>Rent", tmp_path / "lease.html")
+    assert list_doubts(extraction) == [("style-sheet", "")]
+
+
+@pytest.mark.parametrize(
+    ("element", "is_doubtful"),
+    [
+        ("<img src=bar.gif style='position:absolute;left:0;top:0'>", True),
+        ("<img src=https://example.invalid/bar.gif style='margin-left:-50px'>", True),
+        ("<span style='background:url(bar.gif)'>due</span>", True),
+        ("<img src=logo.gif>", False),
+    ],
+)
+def test_linked_image_that_may_cover_text_is_doubtful(element, is_doubtful):
+    extraction = extract_html_text(f"<p style='clip-path:inset(0)'>Rent {element}")
+    assert (("covered", "") in list_doubts(extraction)) == is_doubtful

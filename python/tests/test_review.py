@@ -1,9 +1,7 @@
 """A doubtful file is trained on only while `sparsemerge-review` has approved its content."""
 
-import contextlib
 import json
 import logging
-import sqlite3
 from pathlib import Path
 
 import pytest
@@ -212,8 +210,7 @@ def test_damaged_or_newer_approvals_are_an_error(run_review):
     run_review("approve", "*")
     path = Path("member", quarantine.FILE_NAME)
     assert path.stat().st_mode & 0o777 == 0o600
-    with contextlib.closing(sqlite3.connect(path)) as database:
-        database.execute("PRAGMA user_version = 2")
+    path.write_text(json.dumps({"format_version": 2}))
     with pytest.raises(SparsemergeError, match="format version 2, expected 1"):
         scan_texts()
     path.write_bytes(b"damaged" * 100)

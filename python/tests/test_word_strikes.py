@@ -56,7 +56,7 @@ def test_covered_words_are_doubtful_although_they_are_also_struck(box_points, re
 
 @pytest.fixture
 def ignore_conditional_formatting(monkeypatch):
-    monkeypatch.setattr(Styles, "_resolve_cell_styles", lambda *_: {})
+    monkeypatch.setattr(Styles, "_list_region_styles", lambda *_: [])
 
 
 @pytest.mark.usefixtures("ignore_conditional_formatting")
@@ -122,8 +122,8 @@ def test_strike_that_only_the_rendering_shows_is_doubtful_if_its_text_is_also_st
     assert ("ink", row_text) in list_doubts(read_struck_header_row(row_text, redline))
 
 
-def test_strike_that_only_the_rendering_shows_is_skipped_if_the_page_header_has_its_text():
-    assert read_struck_header_row("Acme", "Signed by |Acme|Beta.", "Lease of Acme").text == "Rent\nSigned by Beta."
+def test_strike_that_only_the_rendering_shows_is_doubtful_if_the_page_header_has_its_text():
+    assert ("markup", "") in list_doubts(read_struck_header_row("Acme", "Signed by |Acme|Beta.", "Lease of Acme"))
 
 
 @pytest.mark.parametrize(
@@ -169,50 +169,28 @@ def test_struck_or_hidden_number_before_visible_text_is_skipped(mark, level, exp
     assert (extraction.text, bool(extraction.omissions)) == (expected, expected == "Rent")
 
 
-def read_styled_table(regions, look, first_cell_suffix="", header_count=0):
-    """Returns the letters of a table with the rows abc, def and ghi. `regions` has the run properties by region."""
-    formats = "".join(
-        f'<w:tblStylePr w:type="{name}"><w:rPr>{value}</w:rPr></w:tblStylePr>' for name, value in regions.items()
-    )
-    styles = (
-        f'<w:style w:type="table" w:styleId="Base">{formats}</w:style>'
-        '<w:style w:type="table" w:styleId="Old"><w:basedOn w:val="Base"/></w:style>'
-    )
-    body = f'<w:tblPr><w:tblStyle w:val="Old"/>{look and f"<w:tblLook {look}/>"}</w:tblPr>'
-    for index, row in enumerate(("abc", "def", "ghi")):
-        cells = "".join(f"<w:tc>{format_paragraph(text)}{first_cell_suffix * (text == 'a')}</w:tc>" for text in row)
-        markup = f"<w:tr><w:trPr>{'<w:tblHeader/>' * (index < header_count)}</w:trPr>{cells}</w:tr>"
-        body += f"<w:sdt><w:sdtContent>{markup}</w:sdtContent></w:sdt>" if index == 2 else markup
-    return "".join(extract_office_text(create_word_file(f"<w:tbl>{body}</w:tbl>", styles=styles)).text.split())
-
-
-@pytest.mark.parametrize("properties", ["<w:strike/>", "<w:vanish/>"])
 @pytest.mark.parametrize(
-    ("region", "look", "expected"),
+    ("formatting", "expected_reasons"),
     [
-        ("firstRow", "", "defghi"),
-        ("firstRow", 'w:val="0000"', "abcdefghi"),
-        ("firstRow", 'w:val="0020" w:firstRow="0"', "abcdefghi"),
-        ("lastRow", 'w:lastRow="1"', "abcdef"),
-        ("firstCol", 'w:val="0080"', "bcefhi"),
-        ("lastCol", 'w:val="0100"', "abdegh"),
-        ("band1Horz", 'w:val="0000"', "def"),
-        ("band1Horz", 'w:val="0020"', "abcghi"),
-        ("band1Horz", 'w:val="0200"', "abcdefghi"),
-        ("band2Vert", 'w:val="0000"', "acdfgi"),
-        ("seCell", 'w:val="0140"', "abcdefgh"),
+        ("<w:rPr><w:strike/></w:rPr>", {"markup"}),
+        ("<w:rPr><w:vanish/></w:rPr>", {"markup"}),
+        ('<w:rPr><w:color w:val="FFFFFF"/></w:rPr>', {"markup"}),
+        ('<w:rPr><w:sz w:val="2"/></w:rPr>', {"markup"}),
+        ('<w:rPr><w:color w:val="FFFFFF"/></w:rPr><w:tcPr><w:shd w:val="clear" w:fill="000080"/></w:tcPr>', set()),
     ],
 )
-def test_cells_that_a_table_style_strikes_or_hides_are_skipped(properties, region, look, expected):
-    assert read_styled_table({region: properties}, look) == expected
-
-
-def test_first_row_overrides_the_first_column():
-    assert read_styled_table({"firstCol": "<w:strike/>", "firstRow": '<w:strike w:val="0"/>'}, "") == "abcefhi"
-
-
-def test_table_style_strikes_all_header_rows():
-    assert read_styled_table({"firstRow": "<w:strike/>"}, "", header_count=2) == "ghi"
+def test_table_style_that_hides_a_row_is_doubtful(formatting, expected_reasons):
+    styles = (
+        '<w:style w:type="table" w:styleId="Base"><w:name w:val="Base"/>'
+        f'<w:tblStylePr w:type="firstRow">{formatting}</w:tblStylePr></w:style>'
+        '<w:style w:type="table" w:styleId="Old"><w:name w:val="Old"/><w:basedOn w:val="Base"/></w:style>'
+    )
+    rows = "".join(f"<w:tr><w:tc>{format_paragraph(text)}</w:tc></w:tr>" for text in ("secret", "Rent"))
+    properties = '<w:tblPr><w:tblStyle w:val="Old"/><w:tblLook w:val="0020" w:firstRow="1"/></w:tblPr>'
+    body = f'<w:tbl>{properties}<w:tblGrid><w:gridCol w:w="4000"/></w:tblGrid>{rows}</w:tbl>'
+    assert {
+        doubt.reason for doubt in extract_office_text(create_word_file(body, styles=styles)).doubts
+    } == expected_reasons
 
 
 @pytest.mark.parametrize(
@@ -231,11 +209,6 @@ def test_white_text_is_doubtful_if_its_cell_clears_the_fill_of_the_table_style(s
         f"<w:tr><w:tc><w:tcPr>{shading}</w:tcPr>{paragraph}</w:tc></w:tr></w:tbl>"
     )
     assert list_doubts(extract_office_text(create_word_file(body, styles=styles))) == expected
-
-
-def test_table_style_strikes_no_nested_table():
-    table = f"<w:tbl><w:tr><w:tc>{format_paragraph('x')}</w:tc></w:tr></w:tbl>"
-    assert read_styled_table({"firstRow": "<w:strike/>"}, "", table) == "xdefghi"
 
 
 @pytest.mark.parametrize("file_format", ["docx", "doc", "odt", "rtf"])

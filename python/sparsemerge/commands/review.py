@@ -23,8 +23,7 @@ from sparsemerge.documents.quarantine import (
     Approval,
     load_approvals,
     load_approved_keys,
-    revoke_approvals,
-    store_approvals,
+    update_approvals,
 )
 from sparsemerge.errors import SparsemergeError
 
@@ -136,7 +135,7 @@ def _approve_files(arguments: argparse.Namespace) -> None:
         logger.warning("%d files stay quarantined for another reason", len(approvals) - len(complete))
     if not complete:
         raise SparsemergeError(_describe_mismatch("quarantined"))
-    store_approvals(arguments.directory, complete)
+    update_approvals(arguments.directory, complete)
     logger.info("approved %d files; restart a running trainer to train on them", len(complete))
     _print_approvals(complete, arguments.json)
 
@@ -145,10 +144,10 @@ def _revoke_files(arguments: argparse.Namespace) -> None:
     """Also revokes the stored approvals of absent, changed and excluded files, without naming them."""
     present = [_create_approval(contract) for contract in _iterate_contracts(arguments, is_approved=True)]
     select_path = _compile_patterns(arguments)
-    stored = [item for item in load_approvals(arguments.directory) if select_path(item.path)]
+    stored = [item for item in load_approvals(arguments.directory) if select_path(Path(item.path))]
     if not (keys := {item.key for item in present + stored if _is_selected(arguments, item.key, item.reasons)}):
         raise SparsemergeError(_describe_mismatch("approved"))
-    revoke_approvals(arguments.directory, keys)
+    update_approvals(arguments.directory, [], keys)
     logger.info("revoked %d approvals; a running trainer withdraws their files without a restart", len(keys))
     _print_approvals(present, arguments.json)
 
@@ -209,11 +208,11 @@ def _parse_key(text: str) -> str:
 
 
 def _create_approval(contract: Contract) -> Approval:
-    return Approval(contract.approval_key, Path(contract.identifier).absolute(), contract.reasons)
+    return Approval(contract.approval_key, str(Path(contract.identifier).absolute()), contract.reasons)
 
 
 def _describe_approval(approval: Approval) -> dict[str, object]:
-    return {"path": str(approval.path), "key": approval.key, "reasons": approval.reasons}
+    return {"path": approval.path, "key": approval.key, "reasons": approval.reasons}
 
 
 def _describe_mismatch(state: str) -> str:
@@ -221,7 +220,7 @@ def _describe_mismatch(state: str) -> str:
 
 
 def _print_approvals(approvals: list[Approval], is_json: bool) -> None:
-    _print_lines("", (json.dumps(_describe_approval(item)) if is_json else str(item.path) for item in approvals))
+    _print_lines("", (json.dumps(_describe_approval(item)) if is_json else item.path for item in approvals))
 
 
 def _print_lines(prefix: str, lines: Iterable[str]) -> None:

@@ -15,7 +15,7 @@ REASONS = {
     "covered": "the text is in the file, but a picture or shape may cover it, or it is illegible",
     "ocr": "the text is an invisible layer on an image, which may show other words",
     "script": "the page has a script, which is not run and may hide any text",
-    "style-sheet": "the page has a remote or missing style sheet, which may hide any text",
+    "style-sheet": "the page has a remote, missing or imported style sheet that may hide text, or one that adds words",
     "markup": "the file has deleted, hidden or shaded text of a kind that may remain in what is read",
 }
 ROMAN_NUMERALS = {1000: "m", 900: "cm", 500: "d", 400: "cd", 100: "c", 90: "xc", 50: "l", 40: "xl"}

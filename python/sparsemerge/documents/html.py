@@ -15,7 +15,7 @@ from turbohtml.etree import document_fromstring, to_lxml_html
 
 from sparsemerge.documents.decoding import extract_decoded_text
 from sparsemerge.documents.extraction import Doubt, Extraction, describe_hidden_text, format_list_number
-from sparsemerge.documents.html_resources import FONT_SERVICE_URL, OMITTED_WORD, ResourceEmbedder, list_style_links
+from sparsemerge.documents.html_resources import embed_style_sheets
 from sparsemerge.documents.html_styles import HIDING_DECLARATION, Styles, compute_styles
 from sparsemerge.documents.package import remove_elements
 from sparsemerge.documents.pdf import extract_pdf_text
@@ -43,10 +43,12 @@ SCRIPTS = lxml.etree.XPath(
 )
 # A page can hide itself until its script has run, as a protection against framing does.
 REVEALING_STYLE = ";visibility:visible!important;opacity:1!important;display:block!important"
+# Chromium ignores this declaration of Word.
+WORD_HIDING_DECLARATION = re.compile(r"(?i)mso-hide\s*:\s*all(\s*!\s*important)?")
 # The width equals that of Chromium's window.
 PRINT_STYLE = """@page { size: 1280px 1600px !important; margin: 0 !important }
 * { print-color-adjust: exact !important; font-variant-ligatures: none !important; transition: none !important;
-    animation-duration: 0s !important; animation-delay: 0s !important }"""
+    animation-duration: 0s !important; animation-delay: 0s !important; text-shadow: none !important }"""
 
 
 def extract_html_file(content: bytes, path: Path | None) -> Extraction:
@@ -67,33 +69,24 @@ def extract_html_text(markup: str, path: Path | None = None) -> Extraction:
     remove_elements(root, root.xpath(NOSCRIPT_SHEETS))  # A browser with scripts ignores them.
     lxml.etree.strip_elements(root, "script", "title", "meta", "base", with_tail=False)
     hidden_count = sum(map(_remove_element, root.xpath(HIDDEN_ELEMENTS)))
-    sheets = [link.get("href") for link in list_style_links(root, is_remote=True) if link.get("media") != "print"]
+    sheets = embed_style_sheets(root, path, base_reference)
+    doubts = (Doubt("script"),) * has_scripts + (Doubt("style-sheet"),) * sheets.is_doubtful
     if styles := compute_styles(root):
         for element, style in styles.items():
             if any(HIDING_DECLARATION.match(":".join(item)) for item in style.items()):
                 hidden_count += _remove_element(element)
-        doubts = _list_doubts(has_scripts, sheets)
-        return Extraction(_convert_to_text(root, styles), describe_hidden_text(hidden_count), doubts=doubts)
+        text, omissions = _convert_to_text(root, styles), describe_hidden_text(hidden_count)
+        return Extraction(text, omissions, sheets.paths, sheets.digest, doubts)
     # Hidden and clipped text is not in the PDF, so the PDF reader cannot count it.
     character_count = _count_characters(root)
-    (embedder := ResourceEmbedder(path)).embed_resources(root, base_reference)
     printed = extract_pdf_text(content := _print_page(root, DOCTYPE.findall(markup)[0]), has_running_lines=False)
-    own_text = printed.text.replace(OMITTED_WORD, "")
-    omissions = describe_hidden_text(hidden_count + max(0, character_count - sum(map(len, own_text.split()))))
+    omissions = describe_hidden_text(hidden_count + max(0, character_count - sum(map(len, printed.text.split()))))
     # The count of hidden characters already includes the redacted ones.
     omissions |= {kind: detail for kind, detail in printed.omissions.items() if kind != "partly redacted"}
-    if own_text != printed.text:
-        omissions["partly unsupported"] = "the words that a linked style sheet adds are skipped; save the page as PDF"
-    doubts = _list_doubts(has_scripts, sheets + embedder.missing_sheets)
     with pypdfium2.PdfDocument(content) as document:  # print_layout.js sets the title.
         doubts += (Doubt("covered"),) * (document.get_metadata_value("Title") == "overlay")
-    doubts += tuple(Doubt(doubt.reason, doubt.passage.replace(OMITTED_WORD, "")) for doubt in printed.doubts)
-    return Extraction(own_text, omissions, tuple(sorted(embedder.paths)), embedder.digest.digest(), doubts)
-
-
-def _list_doubts(has_scripts: bool, missing_sheets: list[str]) -> tuple[Doubt, ...]:
-    has_unknown_styles = not all(map(FONT_SERVICE_URL.match, missing_sheets))
-    return (Doubt("script"),) * has_scripts + (Doubt("style-sheet"),) * has_unknown_styles
+    doubts += tuple(Doubt(doubt.reason, doubt.passage) for doubt in printed.doubts)
+    return Extraction(printed.text, omissions, sheets.paths, sheets.digest, doubts)
 
 
 def _remove_column_markers(markup: str) -> str:
@@ -134,7 +127,8 @@ def _print_page(root: HtmlElement, doctype: str) -> bytes:
         builder.STYLE(PRINT_STYLE),
         builder.SCRIPT(Path(__file__).with_name("print_layout.js").read_text(), nonce=nonce),
     ]
-    return print_with_chromium(doctype + lxml.html.tostring(root, encoding="unicode"))
+    markup = lxml.html.tostring(root, encoding="unicode")
+    return print_with_chromium(doctype + WORD_HIDING_DECLARATION.sub("display:none!important", markup))
 
 
 def _convert_to_text(root: HtmlElement, styles: Styles) -> str:

@@ -10,7 +10,7 @@ import tinycss2
 from lxml.html import HtmlElement
 
 from sparsemerge.documents.extraction import MINIMUM_CONTRAST, parse_opaque_color
-from sparsemerge.documents.html_resources import FONT_SERVICE_URL, list_style_links
+from sparsemerge.documents.html_resources import FONT_SERVICE_URL
 
 # Properties that override one another share a name.
 PROPERTY_NAMES = {"background-color": "background", "list-style-type": "list-style", "font": "font-size"}
@@ -45,7 +45,7 @@ Styles = dict[HtmlElement, dict[str, str]]
 
 def compute_styles(root: HtmlElement) -> Styles | None:
     """Returns None if only a browser can tell which text is visible."""
-    if root.xpath("//details") or list_style_links(root):
+    if root.xpath("//details"):
         return None
     spellings = collections.defaultdict(set)
     for name in " ".join(root.xpath("//@class | //@id")).split():

@@ -19,9 +19,8 @@ from sparsemerge.documents.page_layout import Fragment, Page, order_lines, remov
 from sparsemerge.documents.pdf_actual_text import remove_undisplayed_actual_text
 from sparsemerge.documents.pdf_forms import FlattenedForm, FormDocument, list_text_fields
 from sparsemerge.documents.pdf_objects import PageObjects, PageText, call_for_each, read_for_each, rotate_boxes
+from sparsemerge.documents.pdf_redaction import classify_characters
 from sparsemerge.documents.pdf_spacing import CharacterSpacing, measure_character_spacing
-from sparsemerge.documents.pdf_visibility import remove_transparent_duplicates
-from sparsemerge.documents.redaction import classify_characters
 from sparsemerge.documents.symbol_fonts import decode_symbol
 
 SYMBOL_CODE = re.compile("[\uf020-\uf0ff]")
@@ -36,8 +35,6 @@ MAXIMUM_SKEW_RADIANS = math.radians(15)
 MAXIMUM_STAMP_LENGTH = 400
 # In square points. The images of a page without text are a scan unless they are an icon.
 MAXIMUM_ICON_AREA = 1000
-# In points. A blurred shadow extends at most this far above and below its text.
-MAXIMUM_SHADOW_MARGIN = 24
 # The codes of a font without Unicode values are often those of ASCII, but not if this share are control characters.
 MAXIMUM_CONTROL_SHARE = 0.1
 
@@ -60,7 +57,7 @@ def extract_pdf_text(content: bytes, *, has_running_lines: bool = True) -> Extra
                 hidden, reasons = classify_characters(pdf_page, objects, text)
                 if "covered" not in reasons.values() and _is_image_without_ocr(pdf_page, objects, text.text):
                     words_on_images.update(re.findall(r"[^\W\d]+", text.text))
-                    if len(text.text) <= MAXIMUM_STAMP_LENGTH and _has_scan_besides_shadows(pdf_page, objects, text):
+                    if len(text.text) <= MAXIMUM_STAMP_LENGTH:
                         scanned_indices.add(index)
                 hidden_count += len(hidden)
                 unmapped = _find_unmapped_characters(text) - hidden
@@ -125,8 +122,7 @@ def read_characters(content: bytes) -> Iterator[tuple[str, dict[int, str]]]:
 
 
 def _load_page(page: pypdfium2.PdfPage) -> tuple[PageObjects, PageText]:
-    remove_transparent_duplicates(objects := PageObjects(page))
-    remove_undisplayed_actual_text(page, objects)
+    remove_undisplayed_actual_text(page, objects := PageObjects(page))
     text_page, direction = _load_upright_text(page)
     return objects, PageText(text_page, _get_characters(text_page), direction)
 
@@ -179,36 +175,7 @@ def _get_characters(text_page: pypdfium2.PdfTextPage) -> str:
 def _is_image_without_ocr(page: pypdfium2.PdfPage, objects: PageObjects, text: str) -> bool:
     if text.strip() and raw.FPDF_TEXTRENDERMODE_INVISIBLE in objects.render_modes:
         return False  # That mode marks the result of OCR.
-    return _has_scan_area(page, objects.read_boxes(objects.kinds == raw.FPDF_PAGEOBJ_IMAGE), text)
-
-
-def _has_scan_besides_shadows(page: pypdfium2.PdfPage, objects: PageObjects, text: PageText) -> bool:
-    indices = (objects.kinds == raw.FPDF_PAGEOBJ_IMAGE).nonzero()[0].tolist()
-    indices = [index for index in indices if not _is_text_shadow(page, objects, index)]
-    return _has_scan_area(page, objects.boxes[indices], text.text)
-
-
-def _is_text_shadow(page: pypdfium2.PdfPage, objects: PageObjects, index: int) -> bool:
-    """Reports whether the image `index` is transparent except around the line of the next text object.
-
-    Chromium draws the blurred shadow of decorated text as such a deflated image, which has the size of the page.
-    """
-    image = pypdfium2.PdfObject(ctypes.cast(objects.addresses[index], raw.FPDF_PAGEOBJECT), page=page, pdf=page.pdf)
-    text_boxes = objects.boxes[index:][objects.is_text[index:]]
-    _, bottom, _, top = objects.boxes[index]
-    if not len(text_boxes) or image.get_filters() != ["FlateDecode"]:
-        return False
-    try:
-        bitmap = image.get_bitmap(render=True, scale_to_original=False)
-    except pypdfium2.PdfiumError:
-        return False
-    is_painted = bitmap.to_numpy()[..., 3].any(axis=1)
-    heights = numpy.linspace(top, bottom, len(is_painted))[is_painted]
-    distances = numpy.maximum(text_boxes[0, 1] - heights, heights - text_boxes[0, 3])
-    return bool(0 < is_painted.mean() < 0.5 and distances.max() <= MAXIMUM_SHADOW_MARGIN)
-
-
-def _has_scan_area(page: pypdfium2.PdfPage, boxes: numpy.ndarray, text: str) -> bool:
+    boxes = objects.read_boxes(objects.kinds == raw.FPDF_PAGEOBJ_IMAGE)
     return (boxes[:, 2:] - boxes[:, :2]).prod(axis=1).sum() > (
         math.prod(page.get_size()) / 2 if text.strip() else MAXIMUM_ICON_AREA
     )

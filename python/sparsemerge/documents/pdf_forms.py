@@ -5,14 +5,14 @@ from pypdfium2 import raw
 
 from sparsemerge.documents.extraction import MINIMUM_CONTRAST
 from sparsemerge.documents.pdf_objects import PageObjects, PageText, get_annotation_name
-from sparsemerge.documents.pdf_visibility import render_page, sample_pixels
-from sparsemerge.documents.redaction import (
+from sparsemerge.documents.pdf_redaction import (
     PEN_SUBTYPES,
     classify_characters,
     find_marked_areas,
     find_undrawn_pen_areas,
     iterate_annotations,
 )
+from sparsemerge.documents.pdf_visibility import render_page, sample_pixels
 
 TEXT_FIELD_TYPES = (raw.FPDF_FORMFIELD_TEXTFIELD, raw.FPDF_FORMFIELD_COMBOBOX)
 

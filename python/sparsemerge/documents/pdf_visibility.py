@@ -36,34 +36,6 @@ MAXIMUM_EDGE_EXTENT = 0.3
 MAXIMUM_GROUP_COUNT = 8
 # Of a shape and a text object, in one array.
 MAXIMUM_PAIR_COUNT = 1 << 20
-# PDFium drops a text object that repeats one of this many preceding text objects at almost the same position.
-DUPLICATE_SEARCH_LENGTH = 5
-# In points. The widths and the heights of two copies of a text object differ by less.
-MAXIMUM_DUPLICATE_DIFFERENCE = 0.01
-# In points. It exceeds the width of a page.
-OFF_PAGE_OFFSET = 100_000
-
-
-def remove_transparent_duplicates(objects: PageObjects) -> None:
-    """Removes each transparent text object that precedes a painted copy, which PDFium would drop as its duplicate.
-
-    Chromium writes such an object for a blurred shadow.
-    """
-    handles = objects.select_handles(is_filled := objects.render_modes == raw.FPDF_TEXTRENDERMODE_FILL)
-    is_transparent = read_for_each(raw.FPDFPageObj_GetFillColor, "u4", 4, handles)[:, 3] == 0
-    if not is_transparent.any():
-        return
-    is_transparent &= numpy.array(call_for_each(raw.FPDFPageObj_HasTransparency, handles), bool)
-    boxes = objects.boxes[is_filled]
-    sizes = boxes[:, 2:] - boxes[:, :2]
-    for index in is_transparent.nonzero()[0].tolist():
-        following = slice(index + 1, index + 1 + DUPLICATE_SEARCH_LENGTH)
-        is_copy = abs(sizes[following] - sizes[index]).max(axis=1) < MAXIMUM_DUPLICATE_DIFFERENCE
-        if (is_copy & ~is_transparent[following] & has_overlap(boxes[following], boxes[index])).any():
-            handle = ctypes.cast(handles[index], raw.FPDF_PAGEOBJECT)
-            raw.FPDFPageObj_SetIsActive(handle, False)
-            # PDFium also compares with inactive objects.
-            raw.FPDFPageObj_Transform(handle, 1, 0, 0, 1, OFF_PAGE_OFFSET, 0)
 
 
 def select_invisible_glyphs(

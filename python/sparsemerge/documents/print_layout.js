@@ -29,7 +29,18 @@ function removeOverlays() {
   document.adoptedStyleSheets = [sheet];
 }
 
+// A linked image is not loaded. It may cover text if it is a background, or if an element is outside the normal flow.
+function mayHaveCoveringImage() {
+  const styles = [...document.querySelectorAll("*")].flatMap((element) =>
+    [null, "::before", "::after"].map((name) => getComputedStyle(element, name)),
+  );
+  const isDisplaced = styles.some((style) => /absolute|fixed|-\d/.test(`${style.position} ${style.inset} ${style.margin}`));
+  const hasLinkedImage = [...document.images].some((image) => !image.src.startsWith("data:"));
+  return (isDisplaced && hasLinkedImage) || styles.some((style) => /url\("(?!data:)/.test(style.backgroundImage));
+}
+
 addEventListener("load", () => {
+  if (mayHaveCoveringImage()) document.title = "overlay";
   for (const sheet of document.styleSheets) freezeMediaQueries(sheet);
   const changes = [];
   for (const element of document.querySelectorAll("*")) {

@@ -1,35 +1,29 @@
 """Keeps a file with doubts out of training until its content is approved, and stores the approvals."""
 
-import contextlib
 import hashlib
-import os
+import json
 import shlex
-import sqlite3
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
+
+import filelock
 
 from sparsemerge.documents.extraction import Extraction, Problem
+from sparsemerge.durable import replace_file
 from sparsemerge.errors import SparsemergeError
 
 if TYPE_CHECKING:
     from sparsemerge.documents.contracts import Contract
 
-FILE_NAME, FORMAT_VERSION = "approvals.sqlite", 1
-LOCK_TIMEOUT_SECONDS = 60
-SCHEMA = f"""
-BEGIN IMMEDIATE;
-CREATE TABLE IF NOT EXISTS approvals (key TEXT, path BLOB, reasons TEXT, PRIMARY KEY (key, path)) WITHOUT ROWID;
-PRAGMA user_version = {FORMAT_VERSION};
-COMMIT;
-"""
+FILE_NAME, FORMAT_VERSION = "approvals.json", 1
 
 
 class Approval(NamedTuple):
     """`key` alone decides. The absolute `path` and the `reasons` select it for revocation if its file is absent."""
 
     key: str
-    path: Path
+    path: str
     reasons: tuple[str, ...]
 
 
@@ -57,50 +51,25 @@ def describe_quarantine(file_count: int, data_paths: Iterable[Path], member_dire
 
 def load_approved_keys(member_directory: Path) -> frozenset[str]:
     """Returns the `approval_key` of each approved contract."""
-    return frozenset(key for (key,) in _query_rows(member_directory, "SELECT key FROM approvals"))
+    return frozenset(approval.key for approval in load_approvals(member_directory))
 
 
 def load_approvals(member_directory: Path) -> list[Approval]:
     """Returns all approvals, including those of changed, removed and excluded files."""
-    rows = _query_rows(member_directory, "SELECT key, path, reasons FROM approvals")
-    return [Approval(key, Path(os.fsdecode(path)), tuple(reasons.split())) for key, path, reasons in rows]
-
-
-def store_approvals(member_directory: Path, approvals: Iterable[Approval]) -> None:
-    """Adds all of `approvals` durably, or none."""
-    rows = [(key, os.fsencode(path), " ".join(reasons)) for key, path, reasons in approvals]
-    with _open_database(member_directory) as database:
-        database.executemany("REPLACE INTO approvals VALUES (?, ?, ?)", rows)
-
-
-def revoke_approvals(member_directory: Path, keys: Iterable[str]) -> None:
-    """Deletes all approvals with one of `keys` durably, or none."""
-    with _open_database(member_directory) as database:
-        database.executemany("DELETE FROM approvals WHERE key = ?", [(key,) for key in keys])
-
-
-def _query_rows(member_directory: Path, query: str) -> list[Any]:
-    if not (member_directory / FILE_NAME).exists():
-        return []
-    with _open_database(member_directory) as database:
-        return database.execute(query).fetchall()
-
-
-@contextlib.contextmanager
-def _open_database(member_directory: Path) -> Iterator[sqlite3.Connection]:
-    """Encloses one transaction."""
-    if not (path := member_directory / FILE_NAME).exists():
-        path.touch(0o600)
     try:
-        with contextlib.closing(sqlite3.connect(path, timeout=LOCK_TIMEOUT_SECONDS)) as database, database:
-            database.executescript("PRAGMA synchronous = EXTRA; PRAGMA secure_delete = ON")
-            (version,) = database.execute("PRAGMA user_version").fetchone()
-            if version > FORMAT_VERSION:
-                raise SparsemergeError(f"{path} has format version {version}, expected {FORMAT_VERSION}; upgrade")
-            if not version:
-                database.executescript(SCHEMA)
-            yield database
-    except sqlite3.OperationalError as error:
-        raise SparsemergeError(f"cannot access {path}: {error}") from error
-    except sqlite3.DatabaseError as error:
+        content = json.loads((path := member_directory / FILE_NAME).read_bytes())
+        if (version := content["format_version"]) != FORMAT_VERSION:
+            raise SparsemergeError(f"{path} has format version {version}, expected {FORMAT_VERSION}; upgrade")
+        return [Approval(key, location, tuple(reasons)) for key, location, reasons in content["approvals"]]
+    except FileNotFoundError:
+        return []
+    except (ValueError, LookupError, TypeError) as error:
         raise SparsemergeError(f"{path} is damaged: {error}; restore it, or delete it and approve again") from error
+
+
+def update_approvals(member_directory: Path, added: Iterable[Approval], revoked_keys: Collection[str] = ()) -> None:
+    """Makes all changes durably, or none."""
+    with filelock.FileLock(f"{member_directory / FILE_NAME}.lock", mode=0o600):
+        approvals = sorted(item for item in {*load_approvals(member_directory), *added} if item.key not in revoked_keys)
+        content = json.dumps({"format_version": FORMAT_VERSION, "approvals": approvals})
+        replace_file(member_directory / FILE_NAME, content.encode())

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 from lxml import etree
 
-from sparsemerge.documents.extraction import Extraction, describe_hidden_text, parse_opaque_color
+from sparsemerge.documents.extraction import Doubt, Extraction, describe_hidden_text, parse_opaque_color
 from sparsemerge.documents.package import Package, W, compile_xpath, get_value, remove_elements
 from sparsemerge.documents.symbol_fonts import decode_symbol, decode_symbols
 from sparsemerge.documents.word_layout import CONTAINERS, Layout
@@ -59,7 +59,7 @@ class WordReader:
     """Converts the elements of one document to text. `hidden_count` characters were removed before."""
 
     def __init__(self, package: Package, hidden_count: int = 0) -> None:
-        self._hidden_count, self._needs_layout = hidden_count, False
+        self._hidden_count, self._needs_layout, self._has_hiding_table_style = hidden_count, False, False
         self._package = package
         documents = package.parse_related_parts("", "officeDocument")
         if [root.tag for root in documents.values()] != [f"{W}document"]:
@@ -94,6 +94,7 @@ class WordReader:
             text += self._read_elements([notes[key] for key in notes if key in self._note_references], self._defaults)
         needs_layout = self._needs_layout and text
         doubts = self._render_layout(original).list_doubts("".join(self._omitted_runs)) if needs_layout else ()
+        doubts += (Doubt("markup"),) * self._has_hiding_table_style
         omissions = describe_hidden_text(self._hidden_count)
         if FIGURES(self._root, width_points=280 if text else 0):  # Narrower pictures are usually logos or signatures.
             omissions["partly unsupported" if text else "scanned"] = "any text in its pictures or objects needs OCR"
@@ -219,6 +220,10 @@ class WordReader:
                 is_decided |= any(parse_opaque_color(properties.get(key)) for key in ("highlight", "character_shading"))
                 is_hidden |= is_decided
                 self._needs_layout |= not is_hidden
+            # The cells to which each region applies are not determined.
+            for region in self._styles.list_region_styles(properties.get("tblStyle", "")):
+                self._has_hiding_table_style |= is_marked_hidden(region) or is_tiny(region) or lacks_contrast(region)
+                self._needs_layout |= lacks_contrast(region | properties) or lacks_contrast(properties | region)
         self._hidden_count += len(text) * is_hidden
         self._omitted_runs += [text] * (is_hidden and properties.get("vanish", "0") in FALSE_VALUES)
         return "" if is_hidden else text

@@ -1,9 +1,7 @@
 """Resolves the formatting of a Word document, and tells from it whether text is legible."""
 
 import functools
-import itertools
 import re
-from collections.abc import Iterator
 
 from lxml import etree
 
@@ -22,16 +20,6 @@ IS_TRANSPARENT = compile_xpath(
 
 # These give the background of a table, or show that only a rendering can.
 BACKGROUND_PROPERTIES = ("shading", "tblStyle", "drawing")
-# The bits of w:tblLook's value, by the attribute that overrides each. Word assumes DEFAULT_TABLE_LOOK without it.
-TABLE_LOOK_BITS = {"firstRow": 5, "lastRow": 6, "firstColumn": 7, "lastColumn": 8, "noHBand": 9, "noVBand": 10}
-DEFAULT_TABLE_LOOK = "04A0"
-IS_HEADER_ROW = compile_xpath("boolean(w:trPr/w:tblHeader[not(@w:val = '0' or @w:val = 'false' or @w:val = 'off')])")
-CORNER_REGIONS = {
-    ("firstRow", "firstCol"): "nwCell",
-    ("firstRow", "lastCol"): "neCell",
-    ("lastRow", "firstCol"): "swCell",
-    ("lastRow", "lastCol"): "seCell",
-}
 
 # Maps the name of a property element, such as "color", to its value.
 Properties = dict[str, str]
@@ -44,8 +32,7 @@ class Styles:
         self._styles = {style.get(f"{W}styleId"): style for style in root.iter(f"{W}style")}
         self._styles[""] = root.find(f"{W}style[@{W}type='paragraph'][@{W}default='1']")
         self._get_style = functools.cache(self._resolve_style)
-        self._get_region_style = functools.cache(self._resolve_region_style)
-        self._get_cell_styles = functools.cache(self._resolve_cell_styles)
+        self.list_region_styles = functools.cache(self._list_region_styles)
         self.defaults = next(map(_read_properties, root.iter(f"{W}rPrDefault")), {})
 
     def resolve_properties(self, element: etree._Element, inherited: Properties) -> Properties:
@@ -54,8 +41,6 @@ class Styles:
         style_id = own.get("pStyle", "") if element.tag == f"{W}p" else own.get("rStyle") or own.get("tblStyle")
         if element.tag == f"{W}tbl":  # The style of an outer table does not format the text of a nested one.
             inherited = self.defaults | {name: inherited[name] for name in BACKGROUND_PROPERTIES if name in inherited}
-        if element.tag == f"{W}tc" and (table := next(element.iterancestors(f"{W}tbl"), None)) is not None:
-            return inherited | self._get_cell_styles(table).get(element, {}) | own
         return inherited | self._get_style(style_id) | own
 
     def is_label_hidden(self, paragraph: etree._Element, properties: Properties, level: etree._Element) -> bool:
@@ -66,69 +51,19 @@ class Styles:
         strikes: Properties = {name: properties[name] for name in ("strike", "dstrike") if name in properties}
         return is_marked_hidden(self.resolve_properties(level, strikes))
 
-    def _resolve_cell_styles(self, table: etree._Element) -> dict[etree._Element, Properties]:
-        """Returns the conditional formatting that the style of `table` gives each cell."""
-        style_id, styles = get_value(table, "w:tblPr/w:tblStyle"), dict[etree._Element, Properties]()
-        for cell, region in _list_cell_regions(table, self.resolve_properties(table, {})) if style_id else ():
-            styles.setdefault(cell, {}).update(self._get_region_style(style_id, region))
-            if cell.find(f"{W}tcPr/{W}shd") is not None:  # It overrides the style even if it has no fill.
-                styles[cell].pop("shading", None)
-        return styles
-
-    def _resolve_region_style(self, style_id: str, region: str, depth: int = 0) -> Properties:
+    def _list_region_styles(self, style_id: str, depth: int = 0) -> list[Properties]:
+        """Returns the formatting that a table style has for some cells, such as those of the first row."""
         if not style_id or (style := self._styles.get(style_id)) is None or depth > MAXIMUM_STYLE_DEPTH:
-            return {}
-        inherited = self._resolve_region_style(get_value(style, "w:basedOn"), region, depth + 1)
-        return inherited | next(map(_read_properties, style.iterfind(f"{W}tblStylePr[@{W}type='{region}']")), {})
+            return []
+        inherited = self._list_region_styles(get_value(style, "w:basedOn"), depth + 1)
+        regions = [*inherited, *map(_read_properties, style.iterfind(f"{W}tblStylePr"))]
+        return [self._get_style(style_id) | region for region in regions]
 
     def _resolve_style(self, style_id: str | None, depth: int = 0) -> Properties:
         if style_id is None or (style := self._styles.get(style_id)) is None or depth > MAXIMUM_STYLE_DEPTH:
             return {}
         inherited = self._resolve_style(get_value(style, "w:basedOn") or None, depth + 1)
         return inherited | _read_properties(style)
-
-
-def _list_cell_regions(table: etree._Element, properties: Properties) -> Iterator[tuple[etree._Element, str]]:
-    """Yields each cell with each type of w:tblStylePr that applies to it, in ascending precedence.
-
-    The type "wholeTable" is omitted, because its fill is not rendered.
-    """
-    look = table.find(f"{W}tblPr/{W}tblLook")
-    attributes = {f"{W}val": DEFAULT_TABLE_LOOK} if look is None else look.attrib
-    mask = int(value, 16) if re.fullmatch("[0-9A-Fa-f]+", value := attributes.get(f"{W}val", "")) else 0
-    flags = {
-        name
-        for name, bit in TABLE_LOOK_BITS.items()
-        if attributes.get(W + name, str(mask >> bit & 1)) not in FALSE_VALUES
-    }
-
-    def get_region(index: int, count: int, axis: str, direction: str) -> str:
-        if index == 0 and f"first{axis}" in flags:
-            return f"first{axis[:3]}"
-        if index == count - 1 and f"last{axis}" in flags:
-            return f"last{axis[:3]}"
-        band_size = properties.get(f"tblStyle{axis[:3]}BandSize", "1")
-        if f"no{direction[0]}Band" in flags or not band_size.isdecimal() or not int(band_size):
-            return ""
-        return f"band{(index - (f'first{axis}' in flags)) // int(band_size) % 2 + 1}{direction}"
-
-    rows = list(_list_children(table, f"{W}tr"))
-    # All repeated header rows count as the first row.
-    header_count = max(1, len(list(itertools.takewhile(IS_HEADER_ROW, rows))) * ("firstRow" in flags))
-    for row_index, row in enumerate(rows, start=1 - header_count):
-        row_region = get_region(max(0, row_index), len(rows) + 1 - header_count, "Row", "Horz")
-        cells = list(_list_children(row, f"{W}tc"))
-        for column_index, cell in enumerate(cells):
-            column_region = get_region(column_index, len(cells), "Column", "Vert")
-            pair = row_region, column_region
-            regions = *(pair if "band" in row_region else reversed(pair)), CORNER_REGIONS.get(pair)
-            yield from ((cell, region) for region in regions if region)
-
-
-def _list_children(parent: etree._Element, tag: str) -> Iterator[etree._Element]:
-    """Yields the children with `tag`, including those in wrappers such as content controls."""
-    for child in parent:
-        yield from [child] if child.tag == tag else _list_children(child, tag)
 
 
 def _read_properties(owner: etree._Element) -> Properties:
