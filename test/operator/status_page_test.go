@@ -164,6 +164,6 @@ func TestPageAttributesRefusalsToTheMemberAndTheRun(t *testing.T) {
 
 	c.createRun("initial")
 	page.WaitForText("#refusals", "Nothing has been refused")
-	page.WaitForText("dialog", "None in this run")
+	page.WaitForText("dialog", "Refused updatesNone.")
 	require.EqualValues(t, refusalCount, c.getReport().Refusals[protocol.CodeMalformed], "the cluster's total stays")
 }
