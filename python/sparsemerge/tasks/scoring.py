@@ -1,7 +1,7 @@
 """Lets a model answer the examples of a task by greedy decoding."""
 
 import dataclasses
-import itertools
+import functools
 import math
 import statistics
 from collections.abc import Sequence
@@ -13,7 +13,9 @@ from transformers import PreTrainedTokenizerBase
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.tasks.task_file import Task, TaskExample
 from sparsemerge.training.chat_rendering import TEMPLATE_ERRORS, ChatRenderer
-from sparsemerge.training.examples import IGNORED_LABEL, Example, get_prefix
+from sparsemerge.training.examples import IGNORED_LABEL, Example, encode_text, get_prefix
+from sparsemerge.training.generation import generate_answers, list_end_tokens
+from sparsemerge.training.models import get_position_limit
 from sparsemerge.training.progress_log import ProgressLog
 
 BATCH_TOKEN_COUNT = 4096
@@ -43,9 +45,8 @@ class TaskScorer:
 
     def __init__(self, task: Task, model: PeftModel, tokenizer: PreTrainedTokenizerBase, uses_template: bool) -> None:
         self.task, self._model, self._tokenizer, self._uses_template = task, model, tokenizer, uses_template
-        end_tokens = model.generation_config.eos_token_id
-        end_tokens = [*(end_tokens if isinstance(end_tokens, list) else [end_tokens]), tokenizer.eos_token_id]
-        self._end_tokens = [token for token in end_tokens if token is not None]
+        self._encode_text = functools.partial(encode_text, tokenizer)
+        self._end_tokens = list_end_tokens(model, tokenizer)
         if not self._end_tokens:
             raise SparsemergeError("--tasks needs a base model with an end-of-text token")
         self._renderer, self._prefix = ChatRenderer(tokenizer), get_prefix(tokenizer)
@@ -56,7 +57,7 @@ class TaskScorer:
         )
         # A model without a template does not end its answer, but continues the document.
         self._ends_at_line = not uses_template and not any("\n" in text for _, text in answers)
-        position_limit = getattr(model.config.get_text_config(), "max_position_embeddings", math.inf)
+        position_limit = get_position_limit(model)
         for example, prompt in zip(task.examples, self._prompts, strict=True):
             if len(prompt) + self._answer_limit > position_limit:
                 raise SparsemergeError(
@@ -85,9 +86,8 @@ class TaskScorer:
         return [self.task.score_answer(example, answers[index]) for index, example in enumerate(self.task.examples)]
 
     def _generate_answers(self, indices: Sequence[int]) -> list[str]:
-        width, end_token = max(len(self._prompts[index]) for index in indices), self._end_tokens[0]
-        rows = [[-1] * (width - len(self._prompts[index])) + self._prompts[index] for index in indices]
-        tokens = torch.tensor(rows, device=self._model.device)
+        prompts, end_token = [self._prompts[index] for index in indices], self._end_tokens[0]
+        width = max(map(len, prompts))
         examples = [self.task.examples[index] for index in indices]
         choices = [{(*self._encode_answer(item, text), end_token): text for text in item.choices} for item in examples]
 
@@ -96,36 +96,19 @@ class TaskScorer:
             matches = (choice for choice in choices[row] if choice[: len(start)] == start and choice != start)
             return sorted({choice[len(start)] for choice in matches}) or [end_token]
 
-        # A model's own settings, such as a repetition penalty, must not apply.
-        options = {"do_sample": False, "num_beams": 1, "repetition_penalty": 1.0, "no_repeat_ngram_size": 0}
-        sequences = self._model.generate(
-            input_ids=tokens.where(tokens >= 0, end_token),
-            attention_mask=(tokens >= 0).long(),
-            max_new_tokens=self._answer_limit,
-            prefix_allowed_tokens_fn=list_allowed_tokens if choices[0] else None,
-            eos_token_id=self._end_tokens,
-            pad_token_id=end_token,
-            use_cache=True,
-            **options,
-        )
-        answers = [
-            list(itertools.takewhile(lambda token: token not in self._end_tokens, sequence))
-            for sequence in sequences[:, width:].tolist()
-        ]
+        options = {"prefix_allowed_tokens_fn": list_allowed_tokens} if choices[0] else {}
+        answers = generate_answers(self._model, prompts, self._end_tokens, self._answer_limit, **options)
+        answers = [[token for token in answer if token not in self._end_tokens] for answer in answers]
         if choices[0]:
             return [texts.get((*answer, end_token), "") for texts, answer in zip(choices, answers, strict=True)]
         decoded = self._tokenizer.batch_decode(answers, skip_special_tokens=True)
         return [text.lstrip().partition("\n")[0] if self._ends_at_line else text for text in decoded]
 
-    def _encode_text(self, text: str) -> list[int]:
-        return self._tokenizer(text, add_special_tokens=False, split_special_tokens=True, verbose=False)["input_ids"]
-
     def _encode_prompt(self, example: TaskExample) -> list[int]:
         if not self._uses_template:  # Tokens begin with their space, so a final one belongs to the answer.
             return self._prefix + self._encode_text(example.prompt.rstrip(" "))
         try:
-            messages = [{"role": "user", "content": example.prompt}]
-            return self._renderer.encode_prompt(messages, {"enable_thinking": False, "thinking": False})
+            return self._renderer.encode_prompt(example.prompt)
         except TEMPLATE_ERRORS as error:
             raise SparsemergeError(f"the chat template refuses {example.location}: {error}") from error
 

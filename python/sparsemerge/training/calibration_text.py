@@ -7,8 +7,9 @@ import torch
 from transformers import LogitsProcessorList, PreTrainedTokenizerBase
 
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.training.examples import encode_public_text, get_prefix
-from sparsemerge.training.predictions import disable_dropout, sample_classes
+from sparsemerge.training.examples import encode_public_text, encode_text, get_prefix
+from sparsemerge.training.generation import generate_answers
+from sparsemerge.training.predictions import sample_classes
 from sparsemerge.training.probes import PROBE_LENGTH
 from sparsemerge.training.progress_log import ProgressLog
 
@@ -47,7 +48,7 @@ def _choose_length(model: Any, sequence_length: int) -> int:
 
 def _select_sequences(tokenizer: PreTrainedTokenizerBase, text: str, count: int, length: int) -> torch.Tensor:
     """Returns `count` evenly spaced sequences of `text`."""
-    prefix, tokens = get_prefix(tokenizer), tokenizer(text, add_special_tokens=False, verbose=False)["input_ids"]
+    prefix, tokens = get_prefix(tokenizer), encode_text(tokenizer, text)
     if len(tokens) < count * length:
         raise SparsemergeError(
             f"the public text has {len(tokens)} tokens, expected at least {count * length}; add text, or omit it"
@@ -58,7 +59,7 @@ def _select_sequences(tokenizer: PreTrainedTokenizerBase, text: str, count: int,
 
 def _sample_sequences(model: Any, prompts: torch.Tensor, length: int) -> torch.Tensor:
     """Samples from the model's own distribution, whatever its generation_config.json prefers."""
-    batches, count = prompts.to(model.device).split(SEQUENCES_PER_BATCH), max(1, length - prompts.shape[1])
+    batches, count = prompts.split(SEQUENCES_PER_BATCH), max(1, length - prompts.shape[1])
     progress = ProgressLog("phase 1 of 3, sampling text", len(batches) * count)
 
     def sample_tokens(_: torch.Tensor, logits: torch.Tensor) -> torch.Tensor:
@@ -66,18 +67,6 @@ def _sample_sequences(model: Any, prompts: torch.Tensor, length: int) -> torch.T
         progress.finish_step()
         return logits.scatter_(1, sample_classes(logits)[:, None], torch.finfo(logits.dtype).max)
 
-    options = {
-        "do_sample": False,
-        "num_beams": 1,
-        "penalty_alpha": 0.0,  # Otherwise do_sample=False could select contrastive search.
-        "logits_processor": LogitsProcessorList([sample_tokens]),
-        "min_new_tokens": count,
-        "max_new_tokens": count,
-        "pad_token_id": 0,  # No sequence ends early, so it is never used.
-        "use_cache": True,
-    }
-    with disable_dropout(model):
-        sequences = [
-            model.generate(input_ids=item, attention_mask=torch.ones_like(item), **options) for item in batches
-        ]
-    return torch.cat(sequences).cpu()
+    options = {"logits_processor": LogitsProcessorList([sample_tokens]), "min_new_tokens": count}
+    answers = [answer for item in batches for answer in generate_answers(model, item.tolist(), [], count, **options)]
+    return torch.cat([prompts, torch.tensor(answers)], 1)

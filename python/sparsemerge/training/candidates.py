@@ -8,7 +8,7 @@ import torch
 
 from sparsemerge.agent.client import Vector
 from sparsemerge.agent.prefetch import run_in_background
-from sparsemerge.training.processes import broadcast_tensor, get_rank, run_on_main
+from sparsemerge.training.processes import share_vectors
 from sparsemerge.training.shared_agent import SharedAgent
 
 Candidate = tuple[int, torch.Tensor]
@@ -57,15 +57,4 @@ class CandidateFetcher:
 
 
 def _share_vector(get_vector: Callable[[], Vector | None]) -> Candidate | None:
-    vectors = []
-
-    def describe_vector() -> tuple[int, int] | None:
-        if vector := get_vector():
-            vectors.append(vector)
-            return vector.version, vector.values.size
-        return None
-
-    if not (description := run_on_main(describe_vector)):
-        return None
-    version, size = description
-    return version, broadcast_tensor(torch.empty(size) if get_rank() else torch.from_numpy(vectors[0].values))
+    return share_vectors(lambda: {"candidate": vector} if (vector := get_vector()) else {}).get("candidate")

@@ -44,9 +44,10 @@ class ChatRenderer:
         parameter_names = inspect.signature(tokenizer.apply_chat_template).parameters.keys() - {"tools", "documents"}
         self._reserved_names = {"messages", *parameter_names, *tokenizer.special_tokens_map}
 
-    def encode_prompt(self, messages: list[Message], variables: dict[str, Any]) -> list[int]:
-        """Returns the tokens after which the model responds to `messages`."""
-        return self._encode_text(self._render_messages(variables, messages, True))
+    def encode_prompt(self, text: str) -> list[int]:
+        """Returns the tokens after which the model responds to the user's message `text`, without reasoning."""
+        variables = {"enable_thinking": False, "thinking": False}
+        return self._encode_text(self._render_messages(variables, [{"role": "user", "content": text}], True))
 
     def encode_turns(self, record: dict[str, Any]) -> list[Turn]:
         """Returns the trained responses. Other fields than "messages" are the template's variables."""

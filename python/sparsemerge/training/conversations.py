@@ -15,8 +15,10 @@ from peft import PeftModel
 from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.training.chat_rendering import TEMPLATE_ERRORS, ChatRenderer
-from sparsemerge.training.examples import read_public_text
-from sparsemerge.training.predictions import disable_adapter, disable_dropout
+from sparsemerge.training.examples import encode_text, read_public_text
+from sparsemerge.training.generation import generate_answers, list_end_tokens
+from sparsemerge.training.models import get_position_limit
+from sparsemerge.training.predictions import disable_adapter
 from sparsemerge.training.progress_log import ProgressLog
 from sparsemerge.training.settings import Conversation
 
@@ -50,30 +52,20 @@ def read_prompts() -> list[tuple[str, str]]:
 
 def generate_conversations(model: PeftModel, tokenizer: PreTrainedTokenizerBase) -> list[Conversation]:
     """Returns the prompts whose answers the base model ends, with those answers. If it ends few, it returns none."""
-    renderer, variables = ChatRenderer(tokenizer), {"enable_thinking": False, "thinking": False}
+    renderer = ChatRenderer(tokenizer)
     try:
-        prompts = [
-            Conversation(
-                prompt=renderer.encode_prompt([{"role": "user", "content": text}], variables),
-                answer=tokenizer.encode(opening, add_special_tokens=False),
-            )
-            for text, opening in read_prompts()
-        ]
+        prompts = [(renderer.encode_prompt(text), encode_text(tokenizer, opening)) for text, opening in read_prompts()]
     except TEMPLATE_ERRORS as error:
         logger.warning("the run does not preserve the model's answers, because its chat template fails: %s", error)
         return []
-    end_tokens = model.generation_config.eos_token_id
-    end_tokens = {*(end_tokens if isinstance(end_tokens, list) else [end_tokens]), tokenizer.eos_token_id} - {None}
+    end_tokens = list_end_tokens(model, tokenizer)
     conversations: list[Conversation] = []
     progress = ProgressLog("generating the base model's answers", math.ceil(len(prompts) / PROMPTS_PER_BATCH))
-    with disable_adapter(model), disable_dropout(model), torch.random.fork_rng(devices=[]):
+    with disable_adapter(model), torch.random.fork_rng(devices=[]):
         for start in range(0, len(prompts), PROMPTS_PER_BATCH):
             # The first batch is greedy, because with sampling any model ends some answers by chance.
-            batch, options = (
-                prompts[start : start + PROMPTS_PER_BATCH],
-                SAMPLING_OPTIONS if start else {"do_sample": False},
-            )
-            conversations += _complete_answers(model, batch, sorted(end_tokens), options)
+            options = SAMPLING_OPTIONS if start else {}
+            conversations += _complete_answers(model, prompts[start : start + PROMPTS_PER_BATCH], end_tokens, options)
             progress.finish_step()
             if len(conversations) < MINIMUM_ENDED_SHARE * (start + PROMPTS_PER_BATCH):
                 logger.warning(
@@ -85,27 +77,14 @@ def generate_conversations(model: PeftModel, tokenizer: PreTrainedTokenizerBase)
 
 
 def _complete_answers(
-    model: PeftModel, batch: Sequence[Conversation], end_tokens: list[int], options: dict[str, Any]
+    model: PeftModel, batch: Sequence[tuple[list[int], list[int]]], end_tokens: list[int], options: dict[str, Any]
 ) -> list[Conversation]:
-    prompts = [item["prompt"] + item["answer"] for item in batch]
-    width = max(map(len, prompts))
-    position_limit = getattr(model.config.get_text_config(), "max_position_embeddings", math.inf)
-    if not end_tokens or width + ANSWER_TOKEN_LIMIT > position_limit:
+    inputs = [prompt + opening for prompt, opening in batch]
+    if max(map(len, inputs)) + ANSWER_TOKEN_LIMIT > get_position_limit(model):
         return []
-    tokens = torch.tensor([[-1] * (width - len(prompt)) + prompt for prompt in prompts], device=model.device)
-    sequences = model.generate(
-        input_ids=tokens.where(tokens >= 0, end_tokens[0]),
-        attention_mask=(tokens >= 0).long(),
-        max_new_tokens=ANSWER_TOKEN_LIMIT,
-        eos_token_id=end_tokens,
-        pad_token_id=end_tokens[0],
-        use_cache=True,
-        num_beams=1,
-        **options,
-    )
-    conversations: list[Conversation] = []
-    for item, new_tokens in zip(batch, sequences[:, width:].tolist(), strict=True):
-        answer = item["answer"] + new_tokens
-        if end_index := next((index for index, token in enumerate(answer) if token in end_tokens), 0):
-            conversations.append({"prompt": item["prompt"], "answer": answer[: end_index + 1]})
-    return conversations
+    answers = generate_answers(model, inputs, end_tokens, ANSWER_TOKEN_LIMIT, **options)
+    return [
+        {"prompt": prompt, "answer": opening + answer}
+        for (prompt, opening), answer in zip(batch, answers, strict=True)
+        if answer[-1] in end_tokens and len(opening + answer) > 1
+    ]

@@ -1,6 +1,7 @@
 """Turns text, prompt-and-completion and chat records into token sequences with labels."""
 
 import dataclasses
+import functools
 import importlib.resources
 import logging
 import random
@@ -46,6 +47,11 @@ def get_prefix(tokenizer: PreTrainedTokenizerBase) -> list[int]:
     return encoding["input_ids"][: encoding["special_tokens_mask"].index(0)]
 
 
+def encode_text(tokenizer: PreTrainedTokenizerBase, text: str) -> list[int]:
+    """Adds no special token. The spelling of one in a contract is text."""
+    return tokenizer(text, add_special_tokens=False, split_special_tokens=True, verbose=False)["input_ids"]
+
+
 def read_public_text() -> str:
     """Returns the text that is part of this package."""
     return importlib.resources.files(__package__).joinpath("public_text.txt").read_text(encoding="utf-8")
@@ -54,7 +60,7 @@ def read_public_text() -> str:
 def encode_public_text(tokenizer: PreTrainedTokenizerBase, length: int, token_count: int = 512) -> torch.Tensor:
     """Returns about `token_count` tokens of the package's own text, as sequences of at most `length` tokens."""
     prefix = get_prefix(tokenizer)
-    tokens = tokenizer(read_public_text(), add_special_tokens=False, verbose=False)["input_ids"][:token_count]
+    tokens = encode_text(tokenizer, read_public_text())[:token_count]
     width = min(length - len(prefix), len(tokens))
     return torch.tensor([prefix + tokens[start : start + width] for start in range(0, len(tokens) - width + 1, width)])
 
@@ -63,7 +69,7 @@ class ExampleEncoder:
     """Encodes records as examples of at most `sequence_length` inputs and one more token as the last target."""
 
     def __init__(self, tokenizer: PreTrainedTokenizerBase, sequence_length: int) -> None:
-        self.tokenizer = tokenizer
+        self._encode_text = functools.partial(encode_text, tokenizer)
         self.prefix = get_prefix(tokenizer)
         self._renderer = ChatRenderer(tokenizer)
         self._token_limit = sequence_length + 1
@@ -118,10 +124,6 @@ class ExampleEncoder:
         if (message := f"records of {record.get('path', '--data')!r} {problem}") not in self._logged_problems:
             self._logged_problems.add(message)
             logger.warning("%s", message)
-
-    def _encode_text(self, text: str) -> list[int]:
-        # The spelling of a special token in a contract is text.
-        return self.tokenizer(text, add_special_tokens=False, split_special_tokens=True, verbose=False)["input_ids"]
 
     def _encode_turns(self, record: Record, generator: random.Random) -> list[Turn]:
         """Returns the trained responses, each of which has the tokens of the earlier ones as a prefix."""

@@ -28,7 +28,13 @@ from sparsemerge.training.kernels import (
     use_reference_kernels,
 )
 from sparsemerge.training.memory import enable_checkpointing, fit_passes
-from sparsemerge.training.models import check_sequence_length, list_blocks, load_model, load_tokenizer
+from sparsemerge.training.models import (
+    check_sequence_length,
+    get_position_limit,
+    list_blocks,
+    load_model,
+    load_tokenizer,
+)
 from sparsemerge.training.precision import choose_dtype
 from sparsemerge.training.quantization_check import check_quantization
 from sparsemerge.training.settings import TrainerSettings
@@ -77,7 +83,7 @@ class LanguageModelTrainer:
         self.uses_fast_kernels = True
         self._factor_cache = FactorCache(list_fused_factors(model))
         self._dtype = model.get_input_embeddings().weight.dtype
-        self._position_limit = getattr(model.config.get_text_config(), "max_position_embeddings", None)
+        self._position_limit = get_position_limit(model)
 
     def run_step(self, examples: Sequence[Example], learning_rate: float) -> torch.Tensor:
         """Applies one optimizer step, and returns the loss before it."""
@@ -144,7 +150,7 @@ class LanguageModelTrainer:
         remaining = sorted(examples, key=lambda example: -len(example.input_ids))
         while remaining:
             length = len(remaining[0].input_ids) - 1
-            length = min(length + -length % LENGTH_MULTIPLE, self._position_limit or length)
+            length = min(length + -length % LENGTH_MULTIPLE, self._position_limit)
             count = self.batch_size or len(remaining)
             if self.device.type == "cpu":
                 count = min(count, max(1, PASS_TOKENS_PER_THREAD * torch.get_num_threads() // length))

@@ -7,6 +7,7 @@ import importlib.util
 import logging
 import os
 import re
+import sys
 import warnings
 from collections.abc import Sequence
 from pathlib import Path
@@ -95,10 +96,14 @@ def load_checkpoint(model: PeftModel, name: str, revision: str | None, **options
     return checkpoint, set(report["missing_keys"])
 
 
+def get_position_limit(model: PeftModel) -> int:
+    """Returns the largest number of tokens that the model reads."""
+    return getattr(model.config.get_text_config(), "max_position_embeddings", None) or sys.maxsize
+
+
 def check_sequence_length(model: PeftModel, sequence_length: int) -> None:
     """Refuses a length that the model cannot train on."""
-    limit = getattr(model.config.get_text_config(), "max_position_embeddings", sequence_length)
-    if sequence_length > limit:
+    if sequence_length > (limit := get_position_limit(model)):
         raise SparsemergeError(f"sequence_length is {sequence_length}, but the base model reads at most {limit}")
     if sequence_length < 2:
         raise SparsemergeError(f"sequence_length is {sequence_length}, expected at least 2")

@@ -14,7 +14,7 @@ from sparsemerge.agent.client import ObsoleteTaskError, Task
 from sparsemerge.agent.prefetch import Prefetcher, run_in_background
 from sparsemerge.agent.progress import format_counters, show_downloads
 from sparsemerge.errors import RunReplacedError, SparsemergeError
-from sparsemerge.training.processes import broadcast_tensor, get_rank, run_on_main
+from sparsemerge.training.processes import get_rank, run_on_main, share_vectors
 from sparsemerge.training.shared_agent import SharedAgent
 
 logger = logging.getLogger(__name__)
@@ -171,18 +171,7 @@ class Pipeline:
         """Returns the version and the values of each new vector, under prefetch.START, PREVIEW or VERSION."""
         if self._is_closed:
             raise SparsemergeError("the iterator of iterate_rounds is closed; train each round inside its for loop")
-        vectors = {}
-
-        def describe_vectors() -> dict[str, tuple[int, int]]:
-            assert self._prefetcher
-            vectors.update(self._prefetcher.take_vectors())
-            return {name: (vector.version, vector.values.size) for name, vector in vectors.items()}
-
-        def get_values(name: str, size: int) -> torch.Tensor:
-            return broadcast_tensor(torch.empty(size) if get_rank() else torch.from_numpy(vectors[name].values))
-
-        descriptions = run_on_main(describe_vectors)
-        return {name: (version, get_values(name, size)) for name, (version, size) in descriptions.items()}
+        return share_vectors(self._prefetcher.take_vectors if self._prefetcher else dict)
 
     def _replace_prefetcher(self) -> Prefetcher:
         if self._prefetcher:

@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 import torch
 from torch import distributed
 
+from sparsemerge.agent.client import Vector
 from sparsemerge.errors import SparsemergeError
 
 Result = TypeVar("Result")
@@ -62,6 +63,20 @@ def broadcast_tensor(tensor: torch.Tensor) -> torch.Tensor:
     if count_processes() > 1:
         distributed.broadcast(tensor, src=0, group=_get_control_group(distributed.group.WORLD))
     return tensor
+
+
+def share_vectors(get_vectors: Callable[[], dict[str, Vector]]) -> dict[str, tuple[int, torch.Tensor]]:
+    """Calls `get_vectors` in the main process. Each process gets the version and the values of each vector."""
+    vectors = {}
+
+    def describe_vectors() -> dict[str, tuple[int, int]]:
+        vectors.update(get_vectors())
+        return {name: (vector.version, vector.values.size) for name, vector in vectors.items()}
+
+    return {
+        name: (version, broadcast_tensor(torch.empty(size) if get_rank() else torch.from_numpy(vectors[name].values)))
+        for name, (version, size) in run_on_main(describe_vectors).items()
+    }
 
 
 def sum_number(value: float) -> float:
