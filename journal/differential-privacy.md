@@ -85,3 +85,26 @@ The leakage at `d6ba547`, with the flags in `docs/privacy.md` at rank 32:
 | Without privacy | 10% | 83% | 1.0, 3.0 |
 | Epsilon 8 | 8% | 4% | 0.2, 0.1 |
 | Epsilon 3 | 6% | 0% | 0.2, 0.1 |
+
+## The cost in 0.5.0
+
+Each row is one seed through a real cluster, with the same
+number of tokens of CUAD. The noise is that for 50,000 contracts per member, so these stand-in runs are not private.
+
+```sh
+sparsemerge-simulate --data cuad.jsonl --base-model EleutherAI/pythia-14m --rank 16 --members 16 --rounds 16 --sequence-length 32 \
+  --compute-spread 1 --size-spread 1 --local-steps 1 --batch-size 96 --stand-in-contracts 50000 --set privacy.epsilon=8
+```
+
+| Run | Steps x batch | Noise multiplier | Test loss, from 5.024 | Share of the first row's improvement |
+| --- | --- | --- | --- | --- |
+| No privacy | 24 x 4 | | 4.289 | 1 |
+| Stand-in for epsilon 8 | 1 x 96 | 0.43 | 4.764 | 0.35 |
+| Stand-in for epsilon 3 | 1 x 96 | 0.66 | 4.839 | 0.25 |
+
+Every member adds its own noise, and takes 16 steps in place of 384. More members average that noise and allow a higher gain, so a large
+consortium should lose less. The table covers only batches of 96, which need not be the best size.
+
+A private step makes one pass per sequence. That costs most for small models, and probably on a GPU, where it has not been run.
+With pythia-14m on one thread of a busy AMD EPYC, a token takes 1.75 ms (1.40 to 1.86 in three runs) with privacy and 1.14 ms (0.87 to 1.23) without.
+Both need 1.35 GiB. The command is `OMP_NUM_THREADS=1 python python/benchmarks/private_training.py EleutherAI/pythia-14m --epsilons 0 8`.
