@@ -76,7 +76,7 @@ type testReplica struct {
 	stop        func()
 	// isolation is write-locked while the replica's connections carry no bytes in either direction.
 	isolation sync.RWMutex
-	// receivedBytes counts the blob content in the responses to the replica.
+	// receivedBytes counts the blob content in the responses to the replica, except those that failed and must be repeated.
 	receivedBytes atomic.Int64
 	// beforeBulkWrite, unless nil, precedes each write of at least bulkWriteSize bytes, which only blobs cause.
 	beforeBulkWrite atomic.Pointer[func() error]
@@ -303,8 +303,22 @@ func (t countingTransport) RoundTrip(request *http.Request) (*http.Response, err
 	response, err := t.closableTransport.RoundTrip(request)
 	if err == nil && response.StatusCode == http.StatusOK && strings.HasPrefix(request.URL.Path, "/v1/raft/blobs/") {
 		t.replica.receivedBytes.Add(response.ContentLength)
+		response.Body = observedBody{response.Body, sync.OnceFunc(func() { t.replica.receivedBytes.Add(-response.ContentLength) })}
 	}
 	return response, err
+}
+
+type observedBody struct {
+	io.ReadCloser
+	reportFailure func()
+}
+
+func (b observedBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		b.reportFailure()
+	}
+	return count, err
 }
 
 type observedConnection struct {
