@@ -86,6 +86,7 @@ func TestMemberDeclinesARunThatDisclosesMoreThanItsFirst(t *testing.T) {
 			strict.expectRefusal(lines...)
 			c.waitForVersion(1)
 			lenient.trainRounds(2)
+			lenient.waitForTask() // The next round must open before the member rejoins, so that its roster is known.
 			require.NoError(t, strict.agent.StopProcess())
 			status, err := member.GetStatus(t.Context(), strict.directory)
 			require.NoError(t, err)
@@ -113,7 +114,7 @@ func TestStricterPolicyWithholdsTheOutboxAndLosesNothing(t *testing.T) {
 	waitUntil(t, "the policy has changed", hasChangedPolicy)
 	m.expectRefusal("minimum_updates = 1")
 	other.trainRounds(2)
-	c.waitForVersion(2)
+	other.waitForTask() // Round 3 must open before the member rejoins.
 	for _, version := range []uint32{1, 2} {
 		_, isSaved := m.getManifest(version).FindUpdate(m.id)
 		require.False(t, isSaved)
