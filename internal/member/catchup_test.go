@@ -1,6 +1,7 @@
 package member_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,6 +17,8 @@ const (
 	catchUpParameterCount = 1_000_000
 	denseSize             = 4 * catchUpParameterCount
 	bytesPerMegabit       = 125_000
+	// overheadBytes bounds what an agent receives besides its downloads.
+	overheadBytes = 50_000
 	// shortestTrainingSeconds gives rounds that last only their transfers. With 0, the leader derives a longer time.
 	shortestTrainingSeconds = 0.001
 )
@@ -28,13 +31,13 @@ type catchUpFixture struct {
 }
 
 // startCatchUp retains so few deltas that only previews can bring a member back. Its updates are as dense as the sums of a large round.
-func startCatchUp(t *testing.T) *catchUpFixture {
+func startCatchUp(t *testing.T, previewRatio float64) *catchUpFixture {
 	f := &catchUpFixture{testCluster: startCluster(t), proxy: startProxy(t)}
 	f.parameterCount, f.returning, f.other = catchUpParameterCount, f.joinMember("firm 0", f.proxy.URL), f.joinMember("firm 1", "")
 	f.createRun(func(settings *protocol.RunSettings) {
 		settings.QuorumPercent, settings.TrainingSeconds, settings.SlowestLinkMbit = 50, shortestTrainingSeconds, 1000
 		settings.CheckpointInterval, settings.VersionRetention, settings.PayloadRetention = 2, 2, 2
-		settings.Learning.PartitionPeriod, settings.Learning.StepRatio, settings.Learning.PreviewRatio = 4, 0.3, 1.5
+		settings.Learning.PartitionPeriod, settings.Learning.StepRatio, settings.Learning.PreviewRatio = 4, 0.3, previewRatio
 	})
 	f.other.startAgent()
 	return f
@@ -65,23 +68,29 @@ func (f *catchUpFixture) measureCatchUp(previousBytes int64, version uint32) int
 
 func TestNewAndReturningMembersFetchNeitherFloat32NorEachRound(t *testing.T) {
 	t.Parallel()
-	f := startCatchUp(t)
-	version, _ := f.advanceRun(5)
-	newBytes := f.measureCatchUp(0, version)
-	require.Less(t, newBytes, int64(denseSize/4))
-	version, differenceBytes := f.advanceRun(16)
-	returningBytes := f.measureCatchUp(newBytes, version)
-	t.Logf("new member: %d bytes; after 16 rounds of %d bytes in all: %d", newBytes, differenceBytes, returningBytes)
-	require.Less(t, returningBytes, differenceBytes/2)
-	keyframe, err := f.Operator.Client.GetPreviewStep(t.Context(), f.run, nil)
-	require.NoError(t, err)
-	require.Less(t, returningBytes, keyframe.Blob.Size)
+	// On the default's coarser grid, the cheapest way saves less than the handshakes, views and manifests cost.
+	for ratio, allowedOverhead := range map[float64]int64{1.5: 0, protocol.GetDefaultRunSettings().Learning.PreviewRatio: overheadBytes} {
+		t.Run(fmt.Sprint("preview_ratio ", ratio), func(t *testing.T) {
+			t.Parallel()
+			f := startCatchUp(t, ratio)
+			version, _ := f.advanceRun(5)
+			newBytes := f.measureCatchUp(0, version)
+			require.Less(t, newBytes, int64(denseSize/4))
+			version, differenceBytes := f.advanceRun(16)
+			returningBytes := f.measureCatchUp(newBytes, version)
+			keyframe, err := f.Operator.Client.GetPreviewStep(t.Context(), f.run, nil)
+			require.NoError(t, err)
+			t.Logf("new member: %d bytes; after 16 rounds of %d bytes in all: %d; keyframe: %d", newBytes, differenceBytes, returningBytes, keyframe.Blob.Size)
+			require.Less(t, returningBytes, differenceBytes/2)
+			require.Less(t, returningBytes, keyframe.Blob.Size+allowedOverhead)
+		})
+	}
 }
 
 func TestSlowLinkIsReportedAndGetsTheExactLastVersion(t *testing.T) {
 	t.Parallel()
 	const linkMbit = 1
-	f := startCatchUp(t)
+	f := startCatchUp(t, 1.5)
 	f.advanceRun(1)
 	f.proxy.downloadAllowance.Store(100_000)
 	f.returning.startAgent()
@@ -149,13 +158,13 @@ func TestMemberFollowsARunThatStopsAndResumesItsPreviews(t *testing.T) {
 
 func TestRestartedAgentReplaysItsPreviewAndReplacesADamagedOne(t *testing.T) {
 	t.Parallel()
-	f := startCatchUp(t)
+	f := startCatchUp(t, 1.5)
 	f.returning.trainer.Mode = member.ModePipelined
 	version, _ := f.advanceRun(1)
 	f.measureCatchUp(0, version)
 	version, _ = f.advanceRun(3)
 	receivedBytes := f.measureCatchUp(0, version)
-	require.Less(t, f.measureCatchUp(receivedBytes, version), int64(50_000))
+	require.Less(t, f.measureCatchUp(receivedBytes, version), int64(overheadBytes))
 	paths, err := filepath.Glob(filepath.Join(f.returning.directory, "tensors", "*version_delta*"))
 	require.NoError(t, err)
 	require.Len(t, paths, 3)

@@ -32,9 +32,10 @@ type coordinateMapFile struct {
 	isComplete bool
 }
 
-// getFile returns the verified file of run, whose path is empty if there is none or it has been deleted.
+// getFile returns the verified file of run, whose path is empty if there is none or it has been deleted. The second
+// load tells that file from one that a download has created since.
 func (s *coordinateMapStore) getFile(run *runState) coordinateMapFile {
-	if file := s.verified.Load(); file != nil && file.run == run.ID && isFilePresent(file.path) {
+	if file := s.verified.Load(); file != nil && file.run == run.ID && isFilePresent(file.path) && s.verified.Load() == file {
 		return *file
 	}
 	return coordinateMapFile{}
@@ -49,6 +50,9 @@ func (s *coordinateMapStore) isUsable(run *runState) bool {
 func (s *coordinateMapStore) downloadFile(ctx context.Context, cluster *client.Client, directory string, run *runState, head protocol.BlobReference, onProgress func(size int64)) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if previous := s.verified.Load(); previous != nil && (previous.isComplete || head.Size > 0) { // Its path is written again.
+		s.verified.Store(nil)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	file, startTime := coordinateMapFile{run.ID, filepath.Join(directory, run.getCoordinateMapName()), true}, time.Now()
@@ -122,6 +126,9 @@ func (a *agent) completeCoordinateMap(ctx context.Context, view *timedView) erro
 	ctx, cancel := a.createDownloadContext(ctx, run.ID)
 	defer cancel()
 	err := a.coordinateMaps.downloadFile(ctx, a.cluster, a.tensorDirectory, run, protocol.BlobReference{}, func(int64) {})
+	if err == nil {
+		a.changes.NotifySubscribers()
+	}
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // The run has been replaced, the window has ended, or the agent stops.
 	}

@@ -95,3 +95,25 @@ func TestPendingKeyOfAFailedCommandIsNotReused(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEqual(t, leakedKey, actualKey)
 }
+
+func TestTaskWaitsUntilADeletedCoordinateMapIsWholeAgain(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startCluster(t), startProxy(t)
+	m := cluster.joinMember("firm", proxy.URL)
+	cluster.coordinateMap = make([]byte, 1<<20)
+	cluster.createRun(nil)
+	m.startAgent()
+	task := m.waitForTask()
+	proxy.downloadAllowance.Store(0)
+	require.NoError(t, os.Remove(task.CoordinateMapPath))
+	waitUntil(t, "the download has created the file", func() bool {
+		require.Nil(t, m.pollTask(10*pollInterval))
+		_, err := os.Stat(task.CoordinateMapPath)
+		return err == nil
+	})
+	require.Nil(t, m.pollTask(10*pollInterval))
+	proxy.downloadAllowance.Store(unlimitedAllowance)
+	content, err := os.ReadFile(m.waitForTask().CoordinateMapPath)
+	require.NoError(t, err)
+	require.Len(t, content, len(cluster.coordinateMap))
+}

@@ -2,6 +2,7 @@ package member_test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -288,33 +290,56 @@ func TestPipelinedMemberTakesPartWhileItDownloadsButFallsNoFurtherBehind(t *test
 	m.checkInt8Conservation(3)
 }
 
-// Such a member gets its task only late in the round, when an upload would miss the timeout.
-func TestMemberTwoVersionsBehindStillUsesItsTurn(t *testing.T) {
-	t.Parallel()
+// startLaggingMember returns a pipelined member that was saved in round 1 and cannot download a later version, and its task
+// of round 2. Until resume is called, its agent takes no update from the residual.
+func startLaggingMember(t *testing.T) (slow, fast *testMember, task *member.Task, resume func()) {
 	cluster, proxy := startCluster(t), startProxy(t)
-	slow, fast := cluster.joinMember("slow firm", proxy.URL), cluster.joinMember("fast firm", "")
+	slow, fast = cluster.joinMember("slow firm", proxy.URL), cluster.joinMember("fast firm", "")
 	slow.trainer.Mode, fast.trainer.Mode = member.ModePipelined, member.ModeLockstep
-	levels, _ := slow.generateInt8Delta(2) // Under the race detector this takes longer than a round.
 	cluster.createRun(setShortPipelinedRounds)
 	slow.startAgent()
 	fast.startAgent()
 	slow.submitInt8Delta(slow.waitForTask())
 	slow.getVector(1, false)
 	proxy.downloadAllowance.Store(0)
-	go func() { _, _ = slow.trainer.GetVector(t.Context(), cluster.run, math.MaxUint32, true) }()
-	second := slow.waitForTask()
-	require.NoError(t, os.WriteFile(second.ResultPath, levels, 0o600))
-	require.NoError(t, slow.trainer.SubmitDeltaRequest(t.Context(),
-		member.DeltaRequest{Run: second.Run, Round: second.Round, Sequence: second.Sequence, StepCount: 1, Scale: deltaScale}))
-	fast.waitForStatus("round 3 opens", func(status member.Status) bool { return status.Round >= 3 })
-	// If this delta is late, the slow member substitutes for it. Either update closes round 3.
-	task := fast.waitForTask()
-	fast.checkVersion(task)
-	if task.Round == 3 {
-		fast.submitDelta(task)
-	}
+	go slow.keepRequestOpen()
+	lock, err := os.Create(filepath.Join(slow.directory, "hold.lock"))
+	require.NoError(t, err)
+	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_SH))
+	task = slow.waitForTask()
+	require.EqualValues(t, 2, task.Round)
+	return slow, fast, task, func() { require.NoError(t, errors.Join(syscall.Flock(int(lock.Fd()), syscall.LOCK_UN), lock.Close())) }
+}
+
+// Such a member gets its task only late in the round, when an upload would miss the timeout.
+func TestMemberTwoVersionsBehindStillUsesItsTurn(t *testing.T) {
+	t.Parallel()
+	slow, fast, task, resume := startLaggingMember(t)
+	slow.submitInt8Delta(task)
+	resume()
+	fast.waitForStatus("round 3 opens", func(status member.Status) bool { return status.Round == 3 })
+	fast.trainRounds(1)
 	status := slow.waitForStatus("round 4 saves the member", func(status member.Status) bool { return status.LastSavedRound == 4 })
 	require.EqualValues(t, 1, status.Version)
+	_, isSaved := fast.getManifest(3).FindUpdate(fast.id)
+	require.True(t, isSaved)
+}
+
+// The late delta is saved in round 3, so in round 4 the member has neither missed a round nor an unsent delta.
+func TestMemberThatIsTooFarBehindForATaskServesAsASubstitute(t *testing.T) {
+	t.Parallel()
+	slow, fast, task, resume := startLaggingMember(t)
+	fast.trainRounds(1)
+	slow.waitForStatus("round 3 opens", func(status member.Status) bool { return status.Round == 3 })
+	slow.submitInt8Delta(task)
+	resume()
+	status := slow.waitForStatus("round 4 saves the member", func(status member.Status) bool { return status.LastSavedRound >= 4 })
+	require.EqualValues(t, 1, status.Version)
+	for _, round := range []uint32{3, 4} {
+		slow.cluster.waitForVersion(round)
+		_, isSaved := slow.getManifest(round).FindUpdate(slow.id)
+		require.True(t, isSaved, "round %d", round)
+	}
 }
 
 // The agent changes both vectors in place. The response is larger than the socket's buffers, so the agent is still sending it.

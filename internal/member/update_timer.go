@@ -59,8 +59,10 @@ func (a *agent) isUpdateExpected(run *runState, view *timedView) bool {
 	}
 	isSubstitute := task.IsStandby && task.Descriptor.Round == round.Round
 	hasSlowLink := task.HeldVersion > 0 && task.HeldVersion+schedule.MaximumVersionLag < task.Descriptor.BaseVersion
-	isInLongStep := run.getOpenTask() != nil && 2*float64(a.stepSeconds) > round.RoundSeconds && round.Round <= run.AcceptedDelta.Round+recentDeltaRoundCount
-	return isSubstitute || (view.TargetSeconds > 0 && (hasSlowLink || isInLongStep))
+	hasRecentDelta := run.AcceptedDelta != nil && round.Round <= run.AcceptedDelta.Round+recentDeltaRoundCount
+	isInLongStep := run.getOpenTask() != nil && 2*float64(a.stepSeconds) > round.RoundSeconds
+	isTooFarBehind := run.Version.Number+run.getTaskLagLimit(round.Round) < view.Version // The round gives it no task.
+	return isSubstitute || (view.TargetSeconds > 0 && hasSlowLink) || (hasRecentDelta && (isInLongStep || isTooFarBehind))
 }
 
 // fillOutbox takes an update from the residual when the upload must start and no delta has come, so that a member's
