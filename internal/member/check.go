@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -148,7 +147,7 @@ func checkRestrictions(directory string, key ed25519.PrivateKey, clusterMark *pr
 	if missing := current.listMissingMarks(clusterMark); missing != nil {
 		current.adoptMarks(missing) // The agent does the same when it declares the loss. This copy is not stored.
 	}
-	if err := cmp.Or(readPrivacyStatus(directory, current).checkCompleteness(), verifyPrivacyChecksum(directory)); err != nil {
+	if err := readPrivacyStatus(directory, current).checkCompleteness(); err != nil {
 		findings = append(findings, Finding{Check: "privacy", Severity: SeverityFailure, Detail: err.Error()})
 	}
 	found, err := compareRestrictions(directory, current, key)

@@ -63,18 +63,19 @@ func (c policyCheck) listViolations(subject protocol.Subject, disclosures []prot
 		}
 		violations = append(violations, violation{fmt.Sprintf("%s, but %s %s", cause, source, limit), line, requirement})
 	}
-	checkList := func(key, name, value string, allowed []string, getFirst func() string) {
-		isExplicit := allowed != nil
+	// The run is allowed if a list has value or generalValue.
+	checkList := func(key, name string, allowed []string, getValue func(protocol.Subject) string, generalValue string) {
+		isExplicit, value := allowed != nil, getValue(subject)
 		if !isExplicit && c.firstRun != nil {
-			allowed = []string{getFirst()}
+			allowed = []string{getValue(c.firstRun.Subject)}
 		}
-		if allowed != nil && !slices.Contains(allowed, value) {
+		if allowed != nil && !slices.Contains(allowed, value) && !slices.Contains(allowed, generalValue) {
 			addViolation(isExplicit, fmt.Sprintf("its %s is %s", name, quoteText(value)), strings.Trim(formatList(allowed), "[]"),
 				key+" = "+formatList(append(slices.Clone(allowed), value)), "another "+name)
 		}
 	}
-	checkList("base_models", "base model", subject.BaseModel, c.BaseModels, func() string { return c.firstRun.BaseModel })
-	checkList("objectives", "objective", subject.Objective, c.Objectives, func() string { return c.firstRun.Objective })
+	checkList("base_models", "base model", c.BaseModels, protocol.Subject.FormatBaseModel, subject.BaseModel)
+	checkList("objectives", "objective", c.Objectives, func(s protocol.Subject) string { return s.Objective }, subject.Objective)
 
 	lowestMinimum, requiredMinimum, hasUnequalWeights, weakest := math.MaxInt, 0, false, protocol.Privacy{}
 	for _, disclosure := range disclosures {

@@ -216,7 +216,7 @@ func checkRunPolicy(directory string, loaded Config, view client.View, encodedSp
 	if refusal := evaluatePolicy(directory, check, current, subject, listCheckedDisclosures(view)); refusal != nil {
 		return Finding{Check: "policy", Severity: SeverityFailure, Detail: refusal.Cause, Fix: refusal.Fix}
 	}
-	detail := fmt.Sprintf("accepts base model %s, objective %s", quoteText(subject.BaseModel), quoteText(subject.Objective))
+	detail := fmt.Sprintf("accepts base model %s, objective %s", quoteText(subject.FormatBaseModel()), quoteText(subject.Objective))
 	if disclosures != nil {
 		offer := disclosures[0]
 		detail += fmt.Sprintf(", minimum_updates %d", offer.ComputeMinimumUpdates(offer.RosterCount))

@@ -23,6 +23,7 @@ func TestRefusalNamesTheLinesThatAcceptTheRun(t *testing.T) {
 	requirePrivacy := func(epsilon, delta float64) func(*run) {
 		return func(r *run) { r.Privacy = protocol.Privacy{Epsilon: epsilon, Delta: delta} }
 	}
+	setRevision := func(revision string) func(*run) { return func(r *run) { r.Revision = revision } }
 	for name, test := range map[string]struct {
 		policy      string
 		ownEpsilon  float64
@@ -42,6 +43,11 @@ func TestRefusalNamesTheLinesThatAcceptTheRun(t *testing.T) {
 			first: keepRun, next: func(r *run) { r.BaseModel, r.MinimumUpdates = "a\"\\\n\x1b\x7fé", 1 },
 			expected: []string{`base_models = ["base", "a\"\\\U0000000A\U0000001B\U0000007Fé"]`, "minimum_updates = 1"},
 		},
+		"same revision":         {first: setRevision("a"), next: setRevision("a")},
+		"other revision":        {first: setRevision("a"), next: setRevision("b"), expected: []string{`base_models = ["base@a", "base@b"]`}},
+		"dropped revision":      {first: setRevision("a"), next: keepRun, expected: []string{`base_models = ["base@a", "base"]`}},
+		"added revision":        {first: keepRun, next: setRevision("a")},
+		"any revision":          {policy: "base_models = ['base']", first: setRevision("a"), next: setRevision("b")},
 		"other objective":       {first: keepRun, next: func(r *run) { r.Objective = "chat" }, expected: []string{`objectives = ["text", "chat"]`}},
 		"unequal weights":       {first: keepRun, next: func(r *run) { r.HasUnequalWeights = true }, expected: []string{"allow_unequal_weights = true"}},
 		"equal weights":         {first: func(r *run) { r.HasUnequalWeights = true }, next: keepRun},
@@ -114,10 +120,10 @@ func TestFirstRunRisesOnlyWithItsOwnMinimum(t *testing.T) {
 }
 
 func TestSubjectIsReadAsTheTrainerReadsIt(t *testing.T) {
-	subject, err := protocol.ParseSubject([]byte(`{"adapter_config": {"base_model_name_or_path": "used", "BASE_MODEL_NAME_OR_PATH": "ignored"},
+	subject, err := protocol.ParseSubject([]byte(`{"adapter_config": {"base_model_name_or_path": "used", "revision": "a", "BASE_MODEL_NAME_OR_PATH": "ignored"},
 		"Adapter_Config": {"base_model_name_or_path": "ignored"}, "trainer": {"objective": null}}`))
 	require.NoError(t, err)
-	require.Equal(t, protocol.Subject{BaseModel: "used", Objective: "text"}, subject)
+	require.Equal(t, protocol.Subject{BaseModel: "used", Revision: "a", Objective: "text"}, subject)
 }
 
 func TestInvalidPolicyNamesItsKey(t *testing.T) {

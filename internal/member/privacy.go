@@ -1,6 +1,7 @@
 package member
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,13 +12,16 @@ import (
 	"path/filepath"
 
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
 
 // The trainer writes the privacy ledger: see python/sparsemerge/privacy/ledger.py.
 const (
 	privacyLedgerFileName      = "privacy-ledger.json"
-	privacyLedgerFormatVersion = 4
+	privacyLedgerFormatVersion = 5
+	// The checksum of an earlier version covers Python's notation of the values, so only the trainer verifies it.
+	firstVerifiableLedgerVersion = 5
 )
 
 // Values of PrivacyStatus.BudgetSource. Format version 1 does not record the source, so its budget applies to every run.
@@ -39,6 +43,7 @@ type PrivacyStatus struct {
 	IsLost bool `json:"is_lost"`
 
 	budgetRevision uint64
+	isDamaged      bool
 }
 
 // readPrivacyStatus returns nil for a member that has never asked for privacy or trained with it.
@@ -52,18 +57,25 @@ func readPrivacyStatus(directory string, current *state) *PrivacyStatus {
 		FormatVersion  int    `json:"format_version"`
 		IsIncomplete   bool   `json:"is_incomplete"`
 		BudgetRevision uint64 `json:"budget_revision"`
+		Checksum       string `json:"checksum"`
 	}
 	if err != nil || json.Unmarshal(content, &ledger) != nil || ledger.FormatVersion < 1 || ledger.FormatVersion > privacyLedgerFormatVersion {
 		return &PrivacyStatus{IsLost: true}
 	}
 	ledger.IsLost = ledger.IsIncomplete || ledger.Sequence < current.getLedgerSequence() ||
 		(current.Exclusions.HasOwnBudget && ledger.BudgetSource != budgetSourceMember)
-	ledger.budgetRevision = ledger.BudgetRevision
+	_, covered, _ := bytes.Cut(content, []byte(","))
+	checksum := digest.ComputeSHA256(bytes.Join(bytes.Fields(covered), nil))
+	ledger.budgetRevision, ledger.isDamaged = ledger.BudgetRevision, ledger.FormatVersion >= firstVerifiableLedgerVersion && ledger.Checksum != checksum.String()
 	return &ledger.PrivacyStatus
 }
 
 // checkCompleteness refuses a ledger that may lack a release. p may be nil.
 func (p *PrivacyStatus) checkCompleteness() error {
+	if p != nil && p.isDamaged {
+		return protocol.NewRefusal(protocol.CodeMalformed, "the privacy ledger %s is damaged (its checksum is wrong), so the spent budget is unknown "+
+			"and this member does not train; restore its newest copy", privacyLedgerFileName)
+	}
 	if p == nil || !p.IsLost {
 		return nil
 	}

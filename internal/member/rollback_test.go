@@ -1,7 +1,6 @@
 package member_test
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -166,8 +165,7 @@ func TestLossIsReportedBeforeTheAgentEntersTheNextRun(t *testing.T) {
 }
 
 func (m *testMember) writePrivacyLedger(sequence int) {
-	checksum := sha256.Sum256(fmt.Appendf(nil, `{"format_version": 1, "sequence": %d}`, sequence))
-	content := fmt.Appendf(nil, `{"format_version":1,"sequence":%d,"checksum":"%x"}`, sequence, checksum)
+	content := fmt.Appendf(nil, `{"format_version":1,"sequence":%d}`, sequence)
 	require.NoError(m.t, os.WriteFile(filepath.Join(m.directory, "privacy-ledger.json"), content, 0o600))
 }
 

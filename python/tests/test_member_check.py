@@ -23,13 +23,14 @@ def test_check_verifies_the_checksum_of_the_privacy_ledger(consortium, caplog, o
     assert "its checksum is wrong" in caplog.text
 
 
-def test_check_accepts_each_notation_of_a_float_that_the_trainer_accepts(consortium, caplog):
+def test_ledger_stays_valid_after_a_conversion_of_its_line_endings(consortium, caplog):
     directory = consortium.enroll_member("firm")
-    values = [0.0, 1e-5, 1e-4, 1e15, 1e16]
-    ledger = Ledger(Budget(3.0, 1e-7), "member", runs={"a": RunEntry(dict(enumerate(values)))})
+    ledger = Ledger(Budget(3.0, 1e-7), "member", runs={"a": RunEntry(dict(enumerate([0.0, 1e-5, 1e-4, 1e15, 1e16])))})
     ledger.write_file(directory)
     path = directory / FILE_NAME
-    path.write_text(path.read_text().replace("1e-07", "1E-7").replace("1e-05", "0.00001").replace("3.0", "3.00"))
+    path.write_bytes(path.read_bytes().replace(b"
+", b"
+"))
     assert Ledger.read_file(directory) == ledger
     run_preflight(directory)
     assert "privacy: " not in caplog.text

@@ -15,6 +15,8 @@ var BuiltInObjectives = []string{"text", "completion", "chat", "text+completion"
 // Subject is what a run's specification makes a member train.
 type Subject struct {
 	BaseModel string `json:"base_model" toml:"base_model"`
+	// Revision is empty if members load the model's newest commit, or a local copy.
+	Revision  string `json:"revision,omitempty" toml:"revision,omitempty"`
 	Objective string `json:"objective"  toml:"objective"`
 }
 
@@ -31,7 +33,18 @@ func ParseSubject(encodedSpecification []byte) (Subject, error) {
 		}
 		return fmt.Sprint(fields[key])
 	}
-	return Subject{BaseModel: getText("adapter_config", "base_model_name_or_path"), Objective: cmp.Or(getText("trainer", "objective"), DefaultObjective)}, nil
+	return Subject{
+		BaseModel: getText("adapter_config", "base_model_name_or_path"), Revision: getText("adapter_config", "revision"),
+		Objective: cmp.Or(getText("trainer", "objective"), DefaultObjective),
+	}, nil
+}
+
+// FormatBaseModel returns NAME@REVISION, or NAME without a revision.
+func (s Subject) FormatBaseModel() string {
+	if s.Revision == "" {
+		return s.BaseModel
+	}
+	return s.BaseModel + "@" + s.Revision
 }
 
 // SetObjective replaces the objective among the trainer settings, and keeps the others.

@@ -12,7 +12,7 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.privacy.budget import ORDERS, Budget, convert_to_epsilon
 
 FILE_NAME = "privacy-ledger.json"
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 
 
 def create_ledger_error(directory: Path, cause: str) -> SparsemergeError:
@@ -75,10 +75,13 @@ class Ledger:
     def read_file(cls, directory: Path) -> "Ledger | None":
         """Returns the ledger of a member directory, or None if it has no such file."""
         try:
-            fields = json.loads((directory / FILE_NAME).read_bytes())
+            fields = json.loads(content := (directory / FILE_NAME).read_bytes())
             if fields["format_version"] not in range(1, FORMAT_VERSION + 1):
                 raise ValueError(f"format_version is {fields['format_version']}, expected at most {FORMAT_VERSION}")
-            if fields.pop("checksum") != _compute_checksum(fields):
+            checksum, covered_content = fields.pop("checksum"), _select_covered_content(content)
+            if fields["format_version"] < 5:  # The next write converts the file.
+                covered_content = json.dumps(fields, sort_keys=True).encode()
+            if checksum != hashlib.sha256(covered_content).hexdigest():
                 raise ValueError("its checksum is wrong")
             if fields.pop("format_version") == 1:
                 fields["budget_source"] = "unknown"
@@ -113,8 +116,8 @@ class Ledger:
         fields |= {**fields.pop("budget"), "format_version": FORMAT_VERSION}
         for entry in fields["runs"].values():  # JSON has neither numeric keys nor infinity.
             entry["divergences"] = [pair for pair in entry["divergences"].items() if math.isfinite(pair[1])]
-        content = json.dumps({**fields, "checksum": _compute_checksum(fields)}, indent=1)
-        replace_file(directory / FILE_NAME, content.encode())
+        checksum = hashlib.sha256(_select_covered_content(json.dumps({"checksum": "", **fields}).encode())).hexdigest()
+        replace_file(directory / FILE_NAME, json.dumps({"checksum": checksum, **fields}, indent=1).encode())
 
 
 def store_own_budget(directory: Path, budget: Budget) -> None:
@@ -149,6 +152,6 @@ def release_unknown_budget(directory: Path) -> None:
     ledger.write_file(directory)
 
 
-def _compute_checksum(fields: dict) -> str:
-    """Must agree with internal/member/privacy_checksum.go."""
-    return hashlib.sha256(json.dumps(fields, sort_keys=True).encode()).hexdigest()
+def _select_covered_content(content: bytes) -> bytes:
+    """Returns what follows the checksum, which is the first field, without white space."""
+    return b"".join(content.partition(b",")[2].split())
