@@ -2,6 +2,9 @@ package member
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"sparsemerge/internal/format/protocol"
@@ -16,32 +19,26 @@ const routeAbsence protocol.Route = "POST /v1/absence"
 // stopAnnouncementTimeout bounds the delay of a stop during an outage.
 const stopAnnouncementTimeout = 2 * time.Second
 
-// isOutsideWindow reports whether training_windows forbids tasks and downloads now.
-func (a *agent) isOutsideWindow() bool {
-	settings := a.newestConfig.Load()
-	return settings != nil && isOutsideWindows(settings.TrainingWindows, time.Now())
-}
-
 // getAbsenceReason returns why the member does not train, or "".
-func (a *agent) getAbsenceReason() string {
+func (a *runAgent) getAbsenceReason() string {
 	switch {
-	case a.isOutsideWindow():
+	case a.config.isOutsideWindow():
 		return "it is outside its training windows"
 	case a.isStopping.Load():
 		return "its agent has stopped"
-	case a.trainer.getProfile().HasStopped:
+	case a.store.trainer.getProfile().HasStopped:
 		return "its trainer has stopped"
 	}
 	return ""
 }
 
-func (a *agent) handleAbsence() error {
-	a.trainer.recordStop()
-	return a.changeState("absence", func(*state) []LedgerRecord { return nil }) // Each commit stores the trainer's profile.
+func (a *runAgent) handleAbsence() error {
+	a.store.trainer.recordStop()
+	return a.store.changeState("absence", func(*state) []LedgerRecord { return nil }) // Each commit stores the trainer's profile.
 }
 
 // publishAbsence withdraws the member while it has a reason, and otherwise rejoins the run once a round could count on it.
-func (a *agent) publishAbsence(ctx context.Context, view *timedView, reason string) error {
+func (a *runAgent) publishAbsence(ctx context.Context, view *timedView, reason string) error {
 	if reason != "" {
 		if view.Member.Declining && !a.isStopping.Load() { // The view of a stopping agent may predate its return.
 			return nil
@@ -50,31 +47,73 @@ func (a *agent) publishAbsence(ctx context.Context, view *timedView, reason stri
 		return a.cluster.WithdrawFromRun(ctx, view.Run, protocol.Withdrawal{Reason: reason, IsTemporary: true, IsAway: true})
 	}
 	// The cluster may or may not have this update, so the member can send no other. The round must close without it.
-	if a.isReleasedOutboxWithheld() {
+	if a.uploads.isReleasedOutboxWithheld() {
 		if (view.Member.Declining && !view.Member.Away) || !view.RoundOpen || view.Member.LastSavedRound > view.Version {
 			return nil
 		}
 		return a.cluster.WithdrawFromRun(ctx, view.Run, protocol.Withdrawal{Reason: "it gives up the open round", IsTemporary: true})
 	}
-	isReady := a.trainer.getReadiness() == protocol.ReadinessReady && a.getReadiness() == protocol.ReadinessReady
+	isReady := a.store.trainer.getReadiness() == protocol.ReadinessReady && a.getReadiness() == protocol.ReadinessReady
 	if view.Member.Declining && (isReady || !view.Member.Away) {
 		return a.cluster.RejoinRun(ctx, view.Run)
 	}
 	return nil
 }
 
-// isReleasedOutboxWithheld takes transitionMutex, because releaseOutbox may undo its commit before it unlocks.
-func (a *agent) isReleasedOutboxWithheld() bool {
-	a.transitionMutex.Lock()
-	defer a.transitionMutex.Unlock()
-	current := a.state.Load()
-	return current.Run.GetOutbox() != nil && !current.Run.IsOutboxUnsent && isOutboxWithheld(a.directory, current)
-}
-
 // announceStop also publishes a refusal, because a refused trainer stops its agent at once.
-func (a *agent) announceStop(ctx context.Context) {
+func (a *runAgent) announceStop(ctx context.Context) {
 	a.isStopping.Store(true)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopAnnouncementTimeout)
 	defer cancel()
 	_ = a.publishDecision(ctx)
+}
+
+// watchPolicy publishes each change of the policy's decision and of the member's absence until ctx ends.
+func (a *runAgent) watchPolicy(ctx context.Context) {
+	var previous string
+	a.store.repeatOnChange(ctx, policyPollInterval, func() {
+		if loaded, err := readConfigFile(a.store.directory, a.config.Load()); err == nil { // checkPolicy reports an error.
+			a.config.Store(&loaded)
+		}
+		if decision := fmt.Sprint(a.policy.checkPolicy(), a.getAbsenceReason()); decision != previous {
+			previous = decision
+			a.store.changes.NotifySubscribers()
+		}
+		if err := a.publishDecision(ctx); err != nil && ctx.Err() == nil {
+			a.retries.reportError(err)
+		}
+	})
+}
+
+// publishDecision stores a refusal for `member status`, and keeps the member out of the roster while that or an absence lasts.
+func (a *runAgent) publishDecision(ctx context.Context) error {
+	view, run := a.store.view.Load(), &a.store.getState().Run
+	if view == nil || view.Run != run.ID || !a.store.hasSpecification(run) {
+		return nil
+	}
+	refusal, err := a.policy.findRefusal(view)
+	if err != nil {
+		return err
+	}
+	var refused []protocol.Disclosure
+	if refusal != nil {
+		refused = listCheckedDisclosures(view.View)
+	}
+	if !slices.Equal(refused, run.RefusedDisclosures) {
+		err = a.store.changeState("policy", func(next *state) []LedgerRecord {
+			if next.Run.ID == run.ID {
+				next.Run.RefusedDisclosures = refused
+			}
+			return nil
+		})
+	}
+	// A coordinator that signs no offer would withdraw the member for good.
+	if view.Offer == nil || view.RunState == protocol.RunFinished || view.Member.Withdrawn || (refusal != nil && view.Member.Declining && !view.Member.Away) {
+		return err
+	}
+	if refusal == nil {
+		return errors.Join(err, a.publishAbsence(ctx, view, a.getAbsenceReason()))
+	}
+	a.logger.Warn(refusal.Cause, "fix", refusal.Fix)
+	return errors.Join(err, a.cluster.WithdrawFromRun(ctx, run.ID, protocol.Withdrawal{Reason: refusal.Reason, IsTemporary: true}))
 }

@@ -32,34 +32,34 @@ func (c *TrainerClient) GetCandidate(ctx context.Context, run protocol.RunID) (v
 }
 
 //nolint:nilnil // No candidate is a regular result.
-func (a *agent) handleCandidate(request *http.Request) (any, error) {
+func (f *resultFetcher) handleCandidate(request *http.Request) (any, error) {
 	run, err := parseRunID(request)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
-	if err := a.waitForEvaluations(ctx); err != nil {
+	if err := f.evaluations.waitForEvaluations(ctx); err != nil {
 		return nil, err
 	}
-	candidate, err := a.cluster.GetCandidate(ctx, run)
+	candidate, err := f.cluster.GetCandidate(ctx, run)
 	if errors.Is(err, client.ErrUnknownRoute) { // The coordinators are upgraded one at a time.
 		return nil, nil
 	}
 	if err != nil || candidate.Version == nil {
 		return nil, convertMissingRun(run, err)
 	}
-	go a.watchCandidate(ctx, run, cancel)
-	a.logger.Info("downloading a version for evaluation", "version", *candidate.Version)
-	version, err := a.downloadEarlierVersion(ctx, run, *candidate.Version)
+	go f.watchCandidate(ctx, run, cancel)
+	f.logger.Info("downloading a version for evaluation", "version", *candidate.Version)
+	version, err := f.downloadEarlierVersion(ctx, run, *candidate.Version)
 	if errors.Is(context.Cause(ctx), errCandidateObsolete) {
 		return nil, nil
 	}
 	if err != nil {
 		return nil, convertMissingRun(run, err)
 	}
-	if view := a.view.Load(); view != nil && view.RunState == protocol.RunFinished {
-		a.finalCandidate.Store(&downloadedVersion{run, *candidate.Version, version})
+	if view := f.store.view.Load(); view != nil && view.RunState == protocol.RunFinished {
+		f.finalCandidate.Store(&downloadedVersion{run, *candidate.Version, version})
 	}
 	vector := &startPoint{version: *candidate.Version, weights: newSharedVector(version.Values)}
 	vector.weights.addReader()
@@ -67,14 +67,14 @@ func (a *agent) handleCandidate(request *http.Request) (any, error) {
 }
 
 // watchCandidate cancels a download, which can take minutes, once the other members' evaluations suffice.
-func (a *agent) watchCandidate(ctx context.Context, run protocol.RunID, cancel context.CancelCauseFunc) {
+func (f *resultFetcher) watchCandidate(ctx context.Context, run protocol.RunID, cancel context.CancelCauseFunc) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(candidatePollInterval):
 		}
-		if candidate, err := a.cluster.GetCandidate(ctx, run); err == nil && candidate.Version == nil {
+		if candidate, err := f.cluster.GetCandidate(ctx, run); err == nil && candidate.Version == nil {
 			cancel(errCandidateObsolete)
 		}
 	}

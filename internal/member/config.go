@@ -1,8 +1,9 @@
-// Package member implements a member's side of the protocol: enrolment, and the agent that stands between the trainer
+// Package member implements a member's part of the protocol: enrolment, and the agent that stands between the trainer
 // and the cluster. The agent owns the residual, the outbox and the verified versions in one member directory.
 package member
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
@@ -14,6 +15,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"sparsemerge/internal/client"
@@ -64,7 +66,8 @@ type Config struct {
 	Policy Policy `toml:"policy,omitempty"`
 
 	// keys has the epochs of identity.ClusterKeyFile, which a member directory gets with the first rotation.
-	keys protocol.KeyChain
+	keys    protocol.KeyChain
+	content []byte // of the file
 }
 
 // GetKeyChain returns the cluster's signing keys, as far as the directory has them.
@@ -94,7 +97,7 @@ var ErrNotJoined = errors.New("not a member directory; run `sparsemerge member j
 
 // LoadConfig reads the configuration of a member directory.
 func LoadConfig(directory string) (Config, error) {
-	loaded, err := readConfigFile(directory)
+	loaded, err := readConfigFile(directory, nil)
 	if err != nil {
 		return loaded, err
 	}
@@ -104,12 +107,19 @@ func LoadConfig(directory string) (Config, error) {
 	return loaded, nil
 }
 
-func readConfigFile(directory string) (Config, error) {
-	var loaded Config
+// readConfigFile does not parse the file again if it still has the content of previous, which may be nil.
+func readConfigFile(directory string, previous *Config) (Config, error) {
 	path := filepath.Join(directory, ConfigFileName)
-	switch err := config.ReadTOML(path, &loaded); {
-	case errors.Is(err, fs.ErrNotExist):
-		return loaded, fmt.Errorf("%s: %w", directory, ErrNotJoined)
+	content, err := config.ReadText(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Config{}, fmt.Errorf("%s: %w", directory, ErrNotJoined)
+	} else if err != nil {
+		return Config{}, err
+	} else if previous != nil && bytes.Equal(content, previous.content) {
+		return *previous, nil
+	}
+	loaded := Config{content: content}
+	switch err := config.DecodeTOML(path, content, &loaded); {
 	case err != nil:
 		return loaded, err
 	case loaded.FormatVersion != formatVersion:
@@ -201,4 +211,13 @@ func lockDirectory(directory string) (io.Closer, error) {
 		return nil, fmt.Errorf("%s: %w", directory, ErrNotJoined)
 	}
 	return lock, err
+}
+
+// liveConfig is the last valid content of ConfigFileName that the agent has read.
+type liveConfig struct{ atomic.Pointer[Config] }
+
+// isOutsideWindow reports whether training_windows forbids tasks and downloads now.
+func (c *liveConfig) isOutsideWindow() bool {
+	windows, now := c.Load().TrainingWindows, time.Now()
+	return len(windows) > 0 && !slices.ContainsFunc(windows, func(window TrainingWindow) bool { return window.containsTime(now) })
 }

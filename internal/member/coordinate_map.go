@@ -101,33 +101,33 @@ func copyHead(destination, source string, head protocol.BlobReference, totalSize
 }
 
 // synchronizeCoordinateMap returns once a trainer can use the run's map.
-func (a *agent) synchronizeCoordinateMap(ctx context.Context) error {
-	run := &a.state.Load().Run
-	if a.coordinateMaps.isUsable(run) {
+func (d *downloader) synchronizeCoordinateMap(ctx context.Context) error {
+	run := &d.store.getState().Run
+	if d.coordinateMaps.isUsable(run) {
 		return nil
 	}
-	defer a.changes.NotifySubscribers()
-	defer a.download.Store(nil)
-	return a.coordinateMaps.downloadFile(ctx, a.cluster, a.tensorDirectory, run, run.CoordinateMapHead, func(size int64) {
+	defer d.store.changes.NotifySubscribers()
+	defer d.progress.Store(nil)
+	return d.coordinateMaps.downloadFile(ctx, d.cluster, d.store.tensorDirectory, run, run.CoordinateMapHead, func(size int64) {
 		total := run.CoordinateMapHead.Size
 		if total == 0 || size > total {
 			total = run.CoordinateMap.Size
 		}
-		a.download.Store(&DownloadProgress{Name: "coordinate map", ReceivedBytes: size, TotalBytes: total})
+		d.progress.Store(&DownloadProgress{Name: "coordinate map", ReceivedBytes: size, TotalBytes: total})
 	})
 }
 
 // completeCoordinateMap downloads the preconditioner. It waits for the member's first version, which is more urgent.
-func (a *agent) completeCoordinateMap(ctx context.Context, view *timedView) error {
-	run := &a.state.Load().Run
-	if file := a.coordinateMaps.getFile(run); file.path == "" || file.isComplete || view.Run != run.ID || !a.hasCaughtUp(run, view) || a.isOutsideWindow() {
+func (d *downloader) completeCoordinateMap(ctx context.Context, view *timedView) error {
+	run := &d.store.getState().Run
+	if file := d.coordinateMaps.getFile(run); file.path == "" || file.isComplete || view.Run != run.ID || !d.hasCaughtUp(run, view) || d.config.isOutsideWindow() {
 		return nil
 	}
-	ctx, cancel := a.createDownloadContext(ctx, run.ID)
+	ctx, cancel := d.createDownloadContext(ctx, run.ID)
 	defer cancel()
-	err := a.coordinateMaps.downloadFile(ctx, a.cluster, a.tensorDirectory, run, protocol.BlobReference{}, func(int64) {})
+	err := d.coordinateMaps.downloadFile(ctx, d.cluster, d.store.tensorDirectory, run, protocol.BlobReference{}, func(int64) {})
 	if err == nil {
-		a.changes.NotifySubscribers()
+		d.store.changes.NotifySubscribers()
 	}
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // The run has been replaced, the window has ended, or the agent stops.

@@ -210,10 +210,10 @@ func appendRecords(ledger *bbolt.Bucket, records []LedgerRecord) (err error) {
 }
 
 // runLedgerTransaction holds transitionMutex, because a commit would poll the file's lock only every 50 ms.
-func (a *agent) runLedgerTransaction(isWritable bool, run func(ledger *bbolt.Bucket) error) error {
-	a.transitionMutex.Lock()
-	defer a.transitionMutex.Unlock()
-	return runTransaction(filepath.Join(a.directory, databaseFileName), isWritable, func(transaction *bbolt.Tx) error {
+func (s *stateStore) runLedgerTransaction(isWritable bool, run func(ledger *bbolt.Bucket) error) error {
+	s.transitionMutex.Lock()
+	defer s.transitionMutex.Unlock()
+	return runTransaction(filepath.Join(s.directory, databaseFileName), isWritable, func(transaction *bbolt.Tx) error {
 		return run(transaction.Bucket(ledgerBucket))
 	})
 }

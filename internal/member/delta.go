@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"log/slog"
 	"math"
 	"os"
 	"time"
@@ -52,14 +53,26 @@ func computeFileChecksum(file *os.File) (uint32, error) {
 	return hash.Sum32(), err
 }
 
+// deltaReceiver adds each delta of a run's trainer to the residual exactly once.
+type deltaReceiver struct {
+	store       *runStore
+	marks       *markTracker
+	guard       *sendGuard
+	residuals   *residualStore
+	tasks       *taskIssuer
+	startPoints *startPointSource
+	planner     *schedule.Planner
+	logger      *slog.Logger
+}
+
 // checkRepeatedDelta refuses a request for an accepted sequence, unless it names the delta that was applied.
-func (a *agent) checkRepeatedDelta(run *runState, request DeltaRequest) error {
+func (d *deltaReceiver) checkRepeatedDelta(run *runState, request DeltaRequest) error {
 	accepted := run.AcceptedDelta
 	if accepted == nil {
 		return nil
 	}
 	repeated := deltaIdentity{Round: request.Round, StepCount: request.StepCount, Scale: request.Scale, Checksum: accepted.Checksum}
-	path := a.getPath(run, kindDelta, request.Sequence)
+	path := d.store.getPath(run, kindDelta, request.Sequence)
 	file, err := os.Open(path)
 	if err == nil {
 		repeated.Checksum, err = computeFileChecksum(file)
@@ -82,15 +95,15 @@ func (a *agent) checkRepeatedDelta(run *runState, request DeltaRequest) error {
 }
 
 // confirmDelta returns nil once the delta of request is in the residual, and a rollback of the state would be revealed.
-func (a *agent) confirmDelta(ctx context.Context, request DeltaRequest) error {
-	if err := a.acceptDelta(request); err != nil {
+func (d *deltaReceiver) confirmDelta(ctx context.Context, request DeltaRequest) error {
+	if err := d.acceptDelta(request); err != nil {
 		return err
 	}
-	if err := a.waitForRecordedMark(ctx); err != nil {
+	if err := d.marks.waitForRecordedMark(ctx); err != nil {
 		return err
 	}
 	// The first view of a restored directory reveals a loss that includes the deltas accepted before that view.
-	if run := &a.state.Load().Run; run.ID == request.Run && run.Residual == nil {
+	if run := &d.store.getState().Run; run.ID == request.Run && run.Residual == nil {
 		return protocol.NewRefusal(protocol.CodeConflict, "the residual with the delta of sequence %d was discarded or lost; get a new task", request.Sequence)
 	}
 	return nil
@@ -98,7 +111,7 @@ func (a *agent) confirmDelta(ctx context.Context, request DeltaRequest) error {
 
 // acceptDelta adds a delta to the residual exactly once. If its round needs an update of the member, the same commit
 // fills the outbox.
-func (a *agent) acceptDelta(request DeltaRequest) error {
+func (d *deltaReceiver) acceptDelta(request DeltaRequest) error {
 	for name, value := range map[string]float32{"scale": request.Scale, "step_seconds": request.StepSeconds} {
 		if value < 0 {
 			return protocol.NewRefusal(protocol.CodeMalformed, "%s is %g, expected at least 0", name, value)
@@ -107,25 +120,25 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	if request.DataWeight < 0 || request.DataWeight > 1 {
 		return protocol.NewRefusal(protocol.CodeMalformed, "data_weight is %g, expected 0 to 1", request.DataWeight)
 	}
-	a.transitionMutex.Lock()
-	defer a.transitionMutex.Unlock()
-	run := &a.state.Load().Run
+	d.store.transitionMutex.Lock()
+	defer d.store.transitionMutex.Unlock()
+	run := &d.store.getState().Run
 	if request.Run == run.ID && request.Sequence >= 1 && request.Sequence <= run.AcceptedSequence {
-		return a.checkRepeatedDelta(run, request)
+		return d.checkRepeatedDelta(run, request)
 	}
-	if err := a.applyRestrictions(); err != nil {
+	if err := d.guard.applyRestrictions(); err != nil {
 		return err
 	}
-	task := a.state.Load().Run.getOpenTask()
+	task := d.store.getState().Run.getOpenTask()
 	if request.Run != run.ID || task == nil || request.Sequence != task.Sequence || request.Round != task.Descriptor.Round {
 		return protocol.NewRefusal(protocol.CodeConflict, "no open task has run_id %s, round %d and sequence %d (accepted_sequence is %d); get a new task",
 			request.Run, request.Round, request.Sequence, run.AcceptedSequence)
 	}
-	privacySequence, err := checkPrivacyLedger(a.directory, a.state.Load(), task.Descriptor.Privacy)
+	privacySequence, err := checkPrivacyLedger(d.store.directory, d.store.getState(), task.Descriptor.Privacy)
 	if err != nil {
 		return err
 	}
-	delta, err := openDelta(a.getPath(run, kindDelta, task.Sequence), run.ParameterCount, request.Scale > 0)
+	delta, err := openDelta(d.store.getPath(run, kindDelta, task.Sequence), run.ParameterCount, request.Scale > 0)
 	if err != nil {
 		return err
 	}
@@ -136,16 +149,16 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	if err != nil {
 		return err
 	}
-	residual, err := a.recoverResidual()
+	residual, err := d.residuals.recoverResidual()
 	if err != nil {
 		return err
 	}
-	next := *a.state.Load()
-	next.Run.DataWeight, a.stepSeconds = request.DataWeight, request.StepSeconds
+	next := *d.store.getState()
+	next.Run.DataWeight, d.residuals.stepSeconds = request.DataWeight, request.StepSeconds
 	next.Run.AcceptedDelta = &deltaIdentity{Round: request.Round, StepCount: request.StepCount, Scale: request.Scale, Checksum: checksum}
 	next.advanceMark(protocol.StateMark{PrivacySequence: privacySequence})
 	next.AdoptedPrivacyCount = 0 // The ledger has accounted for them.
-	change, needsUpdate := next.Run.AcceptDelta(&task.Descriptor, request.StepCount, getDemand(a.view.Load(), &task.Descriptor))
+	change, needsUpdate := next.Run.AcceptDelta(&task.Descriptor, request.StepCount, getDemand(d.store.view.Load(), &task.Descriptor))
 	record := LedgerRecord{
 		Event: EventAccepted, Run: run.ID, Round: request.Round, Sequence: task.Sequence, StepCount: request.StepCount, Decay: change.Decay, Gain: change.Gain,
 	}
@@ -153,7 +166,7 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	if needsUpdate {
 		update = &updateRequest{&task.Descriptor, task.Weight}
 	}
-	if err := a.changeResidual(&next.Run, residual, newResidualChange(change, delta, request.Scale), update); errors.Is(err, sparsify.ErrNotFinite) {
+	if err := d.residuals.changeResidual(&next.Run, residual, newResidualChange(change, delta, request.Scale), update); errors.Is(err, sparsify.ErrNotFinite) {
 		return protocol.NewRefusal(protocol.CodeMalformed, "%v; the residual is unchanged", err)
 	} else if err != nil {
 		return err
@@ -166,19 +179,19 @@ func (a *agent) acceptDelta(request DeltaRequest) error {
 	if update != nil {
 		record.Update, record.LevelValue = next.Run.Update.Digest, next.Run.Update.LevelValue
 	}
-	if err := a.commitState("delta", next, record); err != nil {
+	if err := d.store.commitState("delta", next, record); err != nil {
 		return err
 	}
 	duration := time.Since(startTime)
-	a.logger.Info("delta accepted", "round", request.Round, "sequence", task.Sequence, "has_update", update != nil, "seconds", duration.Seconds())
+	d.logger.Info("delta accepted", "round", request.Round, "sequence", task.Sequence, "has_update", update != nil, "seconds", duration.Seconds())
 	// A pipelined trainer is late whenever a step is longer than a round, which no earlier plan would prevent.
-	if trainingEnd := a.trainingEnd.Swap(nil); trainingEnd != nil && a.trainer.getProfile().Mode != ModePipelined {
+	if trainingEnd := d.tasks.trainingEnd.Swap(nil); trainingEnd != nil && d.store.trainer.getProfile().Mode != ModePipelined {
 		duration = max(duration, time.Since(*trainingEnd))
 	}
-	a.planner.RecordSubmission(duration)
-	if a.trainer.getProfile().Mode == ModeLockstep && schedule.IsPipelined(&task.Descriptor) {
+	d.planner.RecordSubmission(duration)
+	if d.store.trainer.getProfile().Mode == ModeLockstep && schedule.IsPipelined(&task.Descriptor) {
 		// A pipelined trainer would continue from here if the task's version arrived only after its submission.
-		return a.writeStartFile(task.Descriptor.BaseVersion, request.Round)
+		return d.startPoints.writeStartFile(task.Descriptor.BaseVersion, request.Round)
 	}
 	return nil
 }

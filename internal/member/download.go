@@ -2,11 +2,15 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/client/schedule"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -23,7 +27,23 @@ type versionSource struct {
 	progress *atomic.Pointer[DownloadProgress]
 }
 
-func (a *agent) getVersionSource() versionSource { return versionSource{a.cluster, &a.download} }
+// downloader brings the map and the version of a run up to the view.
+type downloader struct {
+	store    *runStore
+	versions *versionStore
+	config   *liveConfig
+	cluster  *client.Client
+	planner  *schedule.Planner
+	retries  *retryLoops
+	logger   *slog.Logger
+
+	// runMutex keeps the state in its run during a download.
+	runMutex       sync.Mutex
+	coordinateMaps coordinateMapStore
+	progress       atomic.Pointer[DownloadProgress]
+}
+
+func (d *downloader) getVersionSource() versionSource { return versionSource{d.cluster, &d.progress} }
 
 func (s versionSource) GetPlan(ctx context.Context, run protocol.RunID, version uint32, from *uint32) (protocol.DownloadPlan, error) {
 	return s.GetCompressedPlan(ctx, run, version, from)
@@ -53,4 +73,30 @@ func (s versionSource) reportProgress(reader io.ReadCloser, name string, blob pr
 		receivedBytes += int64(count)
 		s.progress.Store(&DownloadProgress{Name: name, ReceivedBytes: receivedBytes, TotalBytes: blob.Size})
 	})), reader}
+}
+
+// createDownloadContext returns a context that ends with run, or with the member's training window.
+func (d *downloader) createDownloadContext(ctx context.Context, run protocol.RunID) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		d.store.waitUntil(ctx, func() bool { return d.store.view.Load().Run != run || d.config.isOutsideWindow() })
+	}()
+	return ctx, cancel
+}
+
+// downloadView downloads the map and the version of view, once applyView has entered its run.
+func (d *downloader) downloadView(ctx context.Context, view *timedView) error {
+	d.runMutex.Lock()
+	defer d.runMutex.Unlock()
+	if current := d.store.getState(); view.Run.IsZero() || current.Run.ID != view.Run || checkRollback(current, view) != nil || d.config.isOutsideWindow() {
+		return nil
+	}
+	ctx, cancel := d.createDownloadContext(ctx, view.Run) // enterRun needs runMutex.
+	defer cancel()
+	err := errors.Join(d.synchronizeCoordinateMap(ctx), d.synchronizeVersion(ctx, d.getVersionSource(), view))
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // The run has been replaced, the window has ended, or the agent stops.
+	}
+	return err
 }

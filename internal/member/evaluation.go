@@ -3,9 +3,13 @@ package member
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"sync/atomic"
 	"time"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/wait"
 )
 
 // evaluationReplyTimeout is how long the trainer waits for the delivery of its evaluation.
@@ -13,35 +17,50 @@ const evaluationReplyTimeout = 2 * time.Second
 
 var errHeldOutLossRefused = protocol.NewRefusal(protocol.CodeConflict, "this member has a privacy budget, so it reports only losses on public text, with is_public")
 
+// evaluationReporter delivers the trainer's losses to the cluster.
+type evaluationReporter struct {
+	store   *runStore
+	guard   *sendGuard
+	cluster *client.Client
+	logger  *slog.Logger
+
+	// pendingCount counts the losses that are being sent to the cluster.
+	pendingCount atomic.Int64
+	// isCanceled holds from a report that was canceled or blocked until the next loss or request for a result.
+	isCanceled atomic.Bool
+	// completions wakes only pollView and waitForEvaluations, so a failing catch-up does not cut its own retry interval short.
+	completions wait.Broadcaster
+}
+
 // forwardEvaluation reports an evaluation to the cluster, and repeats that through an outage of any length. Evaluations are
 // recomputable, so they are not stored, and neither an outage nor a refusal by the cluster stops the trainer.
-func (a *agent) forwardEvaluation(ctx context.Context, request EvaluationRequest) error {
+func (e *evaluationReporter) forwardEvaluation(ctx context.Context, request EvaluationRequest) error {
 	if err := request.ValidateFields(); err != nil {
 		return err
 	}
-	if run := &a.state.Load().Run; request.Run != run.ID || run.Version == nil || request.Version > run.Version.Number {
+	if run := &e.store.getState().Run; request.Run != run.ID || run.Version == nil || request.Version > run.Version.Number {
 		return protocol.NewRefusal(protocol.CodeConflict, "the agent has not issued version %d of run %s", request.Version, request.Run)
 	}
-	guardedContext, endGuard := a.guardTransfer(ctx)
-	needsPrivateRun := !request.IsPublic && readPrivacyStatus(a.directory, a.state.Load()).isAlwaysRequired()
-	if err := a.checkEvaluation(needsPrivateRun); err != nil {
+	guardedContext, endGuard := e.guard.guardTransfer(ctx)
+	needsPrivateRun := !request.IsPublic && readPrivacyStatus(e.store.directory, e.store.getState()).isAlwaysRequired()
+	if err := e.checkEvaluation(needsPrivateRun); err != nil {
 		endGuard(nil)
 		return err
 	}
 	done := make(chan error, 1)
-	a.isEvaluationCanceled.Store(false)
-	a.pendingEvaluationCount.Add(1)
+	e.isCanceled.Store(false)
+	e.pendingCount.Add(1)
 	go func() {
-		err := a.sendEvaluation(guardedContext, request, needsPrivateRun)
+		err := e.sendEvaluation(guardedContext, request, needsPrivateRun)
 		if err != nil {
-			a.logger.Warn("evaluation not delivered", "version", request.Version, "error", err)
+			e.logger.Warn("evaluation not delivered", "version", request.Version, "error", err)
 			if guardedContext.Err() != nil {
-				a.isEvaluationCanceled.Store(true)
+				e.isCanceled.Store(true)
 			}
 		}
 		endGuard(nil)
-		a.pendingEvaluationCount.Add(-1)
-		a.readinessChanges.NotifySubscribers()
+		e.pendingCount.Add(-1)
+		e.completions.NotifySubscribers()
 		done <- err
 	}()
 	select {
@@ -54,40 +73,40 @@ func (a *agent) forwardEvaluation(ctx context.Context, request EvaluationRequest
 	return nil
 }
 
-// checkEvaluation refuses a loss that a restriction or a hold keeps from being sent.
-func (a *agent) checkEvaluation(needsPrivateRun bool) error {
-	if view := a.view.Load(); needsPrivateRun && view != nil && !view.Privacy.IsRequired() {
+// checkEvaluation refuses a loss that a restriction or a barrier keeps from being sent.
+func (e *evaluationReporter) checkEvaluation(needsPrivateRun bool) error {
+	if view := e.store.view.Load(); needsPrivateRun && view != nil && !view.Privacy.IsRequired() {
 		return errHeldOutLossRefused
 	}
-	if err := a.checkPolicy(); err != nil {
+	if err := e.guard.policy.checkPolicy(); err != nil {
 		return protocol.NewRefusal(protocol.CodeConflict, "the loss is not sent: %v", err)
 	}
-	if _, err := checkExclusions(a.directory, a.state.Load()); err != nil {
+	if _, err := checkExclusions(e.store.directory, e.store.getState()); err != nil {
 		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withheld contracts: %v", err)
 	}
-	if a.isHeld() {
-		a.isEvaluationCanceled.Store(a.isHoldLocked() || !a.isScanPending()) // No process ends an abandoned scan, so a repetition would fail too.
+	if e.guard.barrier.isActive() {
+		e.isCanceled.Store(e.guard.barrier.isLocked() || !e.guard.barrier.isScanPending()) // No process ends an abandoned scan, so a repetition would fail too.
 		return protocol.NewRefusal(protocol.CodeConflict, "the loss may cover withdrawn contracts, because the trainer has not finished its scan")
 	}
 	return nil
 }
 
 // sendEvaluation first waits for a view if needsPrivateRun, because an agent that has started during an outage has none.
-func (a *agent) sendEvaluation(ctx context.Context, request EvaluationRequest, needsPrivateRun bool) error {
+func (e *evaluationReporter) sendEvaluation(ctx context.Context, request EvaluationRequest, needsPrivateRun bool) error {
 	if needsPrivateRun {
-		if !a.waitUntil(ctx, func() bool { return a.view.Load() != nil }) {
+		if !e.store.waitUntil(ctx, func() bool { return e.store.view.Load() != nil }) {
 			return context.Cause(ctx)
 		}
-		if view := a.view.Load(); view.Run != request.Run || !view.Privacy.IsRequired() {
+		if view := e.store.view.Load(); view.Run != request.Run || !view.Privacy.IsRequired() {
 			return errHeldOutLossRefused
 		}
 	}
-	return a.cluster.ReportEvaluation(ctx, request.Run, request.Evaluation)
+	return e.cluster.ReportEvaluation(ctx, request.Run, request.Evaluation)
 }
 
 // waitForEvaluations returns once no evaluation is being delivered.
-func (a *agent) waitForEvaluations(ctx context.Context) error {
-	for changed := a.readinessChanges.GetChannel(); a.pendingEvaluationCount.Load() > 0; changed = a.readinessChanges.GetChannel() {
+func (e *evaluationReporter) waitForEvaluations(ctx context.Context) error {
+	for changed := e.completions.GetChannel(); e.pendingCount.Load() > 0; changed = e.completions.GetChannel() {
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -97,14 +116,14 @@ func (a *agent) waitForEvaluations(ctx context.Context) error {
 	return nil
 }
 
-// checkDelivery precedes a request for a result. It fails once after a report was canceled or met a hold, so that the
+// checkDelivery precedes a request for a result. It fails once after a report was canceled or met a barrier, so that the
 // trainer can check its contracts and submit the loss again.
-func (a *agent) checkDelivery(ctx context.Context) error {
-	if err := a.waitForEvaluations(ctx); err != nil {
+func (e *evaluationReporter) checkDelivery(ctx context.Context) error {
+	if err := e.waitForEvaluations(ctx); err != nil {
 		return err
 	}
-	if a.isEvaluationCanceled.Swap(false) {
-		a.trainer.recordRunRequest() // The result waits for the trainer until it repeats this request.
+	if e.isCanceled.Swap(false) {
+		e.store.trainer.recordRunRequest() // The result waits for the trainer until it repeats this request.
 		return protocol.NewRefusal(protocol.CodeUnavailable, "the last loss was not delivered; submit it again unless a contract was withdrawn, and repeat this request")
 	}
 	return nil

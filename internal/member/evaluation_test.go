@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"encoding/json"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -23,7 +22,7 @@ import (
 
 // outageFixture is an agent in simulated time. Its cluster takes a second to record a loss, and nothing before outageEnd.
 type outageFixture struct {
-	*agent
+	*runAgent
 	t         *testing.T
 	run       protocol.RunID
 	outageEnd time.Time
@@ -36,10 +35,8 @@ type outageFixture struct {
 func newOutageFixture(t *testing.T, outage time.Duration) *outageFixture {
 	f := &outageFixture{t: t, run: protocol.NewRunID(), outageEnd: time.Now().Add(outage)}
 	cluster := client.NewClient(client.Config{HTTP: &http.Client{Transport: f}, Coordinators: []string{"coordinator"}})
-	f.agent = &agent{directory: t.TempDir(), logger: slog.New(slog.DiscardHandler), cluster: cluster}
-	f.state.Store(&state{Run: runState{ID: f.run, Version: &heldVersion{Number: 1}}})
-	f.subject.Store(&cachedSubject{run: f.run})
-	require.NoError(t, Config{FormatVersion: formatVersion, Coordinators: []string{"coordinator"}}.saveConfig(f.directory))
+	f.runAgent = newTestAgent(t, &state{Run: runState{ID: f.run, Version: &localVersion{Number: 1}}}, cluster)
+	f.policy.subject.Store(&cachedSubject{run: f.run})
 	return f
 }
 
@@ -64,13 +61,13 @@ func (f *outageFixture) RoundTrip(request *http.Request) (*http.Response, error)
 
 func (f *outageFixture) submitLoss() {
 	request := EvaluationRequest{Run: f.run, Evaluation: protocol.Evaluation{Version: 1, Loss: 2, BaseLoss: 3}}
-	require.NoError(f.t, f.forwardEvaluation(f.t.Context(), request))
+	require.NoError(f.t, f.evaluations.forwardEvaluation(f.t.Context(), request))
 }
 
 func (f *outageFixture) requestResult() error {
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Hour)
 	defer cancel()
-	_, _, _, err := f.waitForResult(httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/result?run_id="+f.run.String(), nil))
+	_, _, _, err := f.results.waitForResult(httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/result?run_id="+f.run.String(), nil))
 	return err
 }
 
@@ -90,15 +87,15 @@ func TestLossNeedsThePrivacyOfTheFirstRunInTheTrainersView(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := newOutageFixture(t, 0)
-				require.NoError(t, writeFirstRun(f.directory, firstRun{Disclosure: private}))
+				require.NoError(t, writeFirstRun(f.store.directory, firstRun{Disclosure: private}))
 				view := client.View{View: protocol.View{Run: f.run, RunState: protocol.RunFinished}, Offer: offer}
-				f.view.Store(&timedView{View: view})
+				f.store.view.Store(&timedView{View: view})
 				request := EvaluationRequest{Run: f.run, Evaluation: protocol.Evaluation{Version: 1, Loss: 2, BaseLoss: 3}}
-				require.ErrorContains(t, f.forwardEvaluation(t.Context(), request), "maximum_epsilon = inf")
+				require.ErrorContains(t, f.evaluations.forwardEvaluation(t.Context(), request), "maximum_epsilon = inf")
 				require.Empty(t, f.requestNames)
 
 				view.Privacy = private.Privacy
-				f.view.Store(&timedView{View: view})
+				f.store.view.Store(&timedView{View: view})
 				f.submitLoss()
 				require.Equal(t, []string{"evaluations"}, f.requestNames)
 			})
@@ -112,7 +109,7 @@ func TestRestrictionCancelsALossAndFailsOneRequestForTheResult(t *testing.T) {
 			f := newOutageFixture(t, 5*time.Minute)
 			f.submitLoss()
 			time.Sleep(3 * time.Minute)
-			require.NoError(t, os.WriteFile(filepath.Join(f.directory, name), nil, 0o600))
+			require.NoError(t, os.WriteFile(filepath.Join(f.store.directory, name), nil, 0o600))
 			require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(f.requestResult()), name)
 			require.NoError(t, f.requestResult())
 			require.Equal(t, []string{"result"}, f.requestNames, name)
@@ -125,13 +122,13 @@ func TestAgentWithoutAViewSendsTheLossOfAMemberWithABudgetOnlyInAPrivateRun(t *t
 		synctest.Test(t, func(t *testing.T) {
 			f := newOutageFixture(t, 0)
 			ledger := []byte(`{"format_version":2,"budget_source":"member"}`)
-			require.NoError(t, os.WriteFile(filepath.Join(f.directory, privacyLedgerFileName), ledger, 0o600))
-			require.True(t, readPrivacyStatus(f.directory, f.state.Load()).isAlwaysRequired())
+			require.NoError(t, os.WriteFile(filepath.Join(f.store.directory, privacyLedgerFileName), ledger, 0o600))
+			require.True(t, readPrivacyStatus(f.store.directory, f.store.getState()).isAlwaysRequired())
 			f.submitLoss()
 			view := &timedView{}
 			view.Run, view.Privacy.Epsilon = f.run, epsilon
-			f.view.Store(view)
-			f.changes.NotifySubscribers()
+			f.store.view.Store(view)
+			f.store.changes.NotifySubscribers()
 			require.NoError(t, f.requestResult())
 			require.Equal(t, expected, f.requestNames)
 		})
@@ -139,7 +136,7 @@ func TestAgentWithoutAViewSendsTheLossOfAMemberWithABudgetOnlyInAPrivateRun(t *t
 }
 
 func (f *outageFixture) writeFile(name, content string) {
-	require.NoError(f.t, os.WriteFile(filepath.Join(f.directory, name), []byte(content), 0o600))
+	require.NoError(f.t, os.WriteFile(filepath.Join(f.store.directory, name), []byte(content), 0o600))
 }
 
 func TestOnlyANewRestrictionCancelsALossWhileADiscardIsDue(t *testing.T) {
@@ -157,10 +154,10 @@ func TestOnlyANewRestrictionCancelsALossWhileADiscardIsDue(t *testing.T) {
 			f := newOutageFixture(t, time.Minute)
 			f.writeFile(exclusionsFileName, "first\n")
 			f.writeFile(discardRequestFileName, "")
-			require.NoError(t, os.Chtimes(filepath.Join(f.directory, discardRequestFileName), time.Time{}, time.Unix(1, 0)))
+			require.NoError(t, os.Chtimes(filepath.Join(f.store.directory, discardRequestFileName), time.Time{}, time.Unix(1, 0)))
 			f.submitLoss()
 			f.writeFile(test.fileName, test.content)
-			require.Equal(t, test.expected == nil, f.checkDelivery(t.Context()) != nil, name)
+			require.Equal(t, test.expected == nil, f.evaluations.checkDelivery(t.Context()) != nil, name)
 			require.Equal(t, test.expected, f.requestNames, name)
 		})
 	}
@@ -171,7 +168,7 @@ func TestLossThatAnAbandonedScanRefusesDoesNotBlockTheResult(t *testing.T) {
 		f := newOutageFixture(t, 0)
 		f.writeFile(pendingScanFileName, "")
 		request := EvaluationRequest{Run: f.run, Evaluation: protocol.Evaluation{Version: 1, Loss: 2, BaseLoss: 3}}
-		require.Equal(t, protocol.CodeConflict, protocol.GetCode(f.forwardEvaluation(t.Context(), request)))
+		require.Equal(t, protocol.CodeConflict, protocol.GetCode(f.evaluations.forwardEvaluation(t.Context(), request)))
 		require.NoError(t, f.requestResult())
 		require.Equal(t, []string{"result"}, f.requestNames)
 	})
@@ -180,12 +177,12 @@ func TestLossThatAnAbandonedScanRefusesDoesNotBlockTheResult(t *testing.T) {
 func TestLossThatARunningScanRefusesFailsTheNextRequestForTheResult(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newOutageFixture(t, 0)
-		lock, err := os.Create(filepath.Join(f.directory, holdLockFileName))
+		lock, err := os.Create(filepath.Join(f.store.directory, barrierLockFileName))
 		require.NoError(t, err)
 		require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_SH))
-		require.NoError(t, os.WriteFile(filepath.Join(f.directory, pendingScanFileName), nil, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(f.store.directory, pendingScanFileName), nil, 0o600))
 		request := EvaluationRequest{Run: f.run, Evaluation: protocol.Evaluation{Version: 1, Loss: 2, BaseLoss: 3}}
-		require.Equal(t, protocol.CodeConflict, protocol.GetCode(f.forwardEvaluation(t.Context(), request)))
+		require.Equal(t, protocol.CodeConflict, protocol.GetCode(f.evaluations.forwardEvaluation(t.Context(), request)))
 		require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(f.requestResult()))
 		require.NoError(t, lock.Close())
 	})
@@ -194,12 +191,12 @@ func TestLossThatARunningScanRefusesFailsTheNextRequestForTheResult(t *testing.T
 func TestLossThatAHoldRefusesFailsTheNextRequestForTheResult(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newOutageFixture(t, 0)
-		lock, err := os.Create(filepath.Join(f.directory, holdLockFileName))
+		lock, err := os.Create(filepath.Join(f.store.directory, barrierLockFileName))
 		require.NoError(t, err)
 		require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_SH))
 		request := EvaluationRequest{Run: f.run, Evaluation: protocol.Evaluation{Version: 1, Loss: 2, BaseLoss: 3}}
 		for range 3 {
-			require.Equal(t, protocol.CodeConflict, protocol.GetCode(f.forwardEvaluation(t.Context(), request)))
+			require.Equal(t, protocol.CodeConflict, protocol.GetCode(f.evaluations.forwardEvaluation(t.Context(), request)))
 			require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(f.requestResult()))
 			require.Equal(t, protocol.ReadinessPreparing, f.getReadiness())
 		}

@@ -61,18 +61,18 @@ func findWeakest(disclosures []protocol.Disclosure) protocol.Disclosure {
 
 // recordFirstRun stores offer if it is the member's first, or raises the first run's derived minimum as far as that run
 // has. The caller holds transitionMutex.
-func (a *agent) recordFirstRun(subject protocol.Subject, offer protocol.Disclosure) error {
-	first, err := readFirstRun(a.directory)
+func (p *policyChecker) recordFirstRun(subject protocol.Subject, offer protocol.Disclosure) error {
+	first, err := readFirstRun(p.store.directory)
 	if err != nil {
 		return err
 	}
 	if first == nil {
-		return writeFirstRun(a.directory, firstRun{Subject: subject, Disclosure: offer})
+		return writeFirstRun(p.store.directory, firstRun{Subject: subject, Disclosure: offer})
 	}
 	rosterCount, previousMinimum := offer.RosterCount, first.ComputeMinimumUpdates(offer.RosterCount)
 	first.RosterCount = rosterCount
 	if minimum := first.ComputeMinimumUpdates(rosterCount); first.Run == offer.Run && minimum > previousMinimum && minimum <= offer.ComputeMinimumUpdates(rosterCount) {
-		return writeFirstRun(a.directory, *first)
+		return writeFirstRun(p.store.directory, *first)
 	}
 	return nil
 }
@@ -99,19 +99,19 @@ func inferFirstRun(directory string, run *runState, view client.View) *firstRun 
 }
 
 // restoreFirstRun precedes the entry into a later run, which deletes what inferFirstRun needs.
-func (a *agent) restoreFirstRun(ctx context.Context, view *timedView) error {
-	run := &a.state.Load().Run
-	if !run.hasTrained() || isFilePresent(filepath.Join(a.directory, firstRunFileName)) {
+func (a *runAgent) restoreFirstRun(ctx context.Context, view *timedView) error {
+	run := &a.store.getState().Run
+	if !run.hasTrained() || isFilePresent(filepath.Join(a.store.directory, firstRunFileName)) {
 		return nil
 	}
 	if err := a.restoreSpecification(ctx, run); !protocol.IsConclusive(err) {
 		return err
 	}
-	a.transitionMutex.Lock()
-	defer a.transitionMutex.Unlock()
-	first, err := readFirstRun(a.directory)
+	a.store.transitionMutex.Lock()
+	defer a.store.transitionMutex.Unlock()
+	first, err := readFirstRun(a.store.directory)
 	if err != nil {
 		return err
 	}
-	return writeFirstRun(a.directory, *cmp.Or(first, inferFirstRun(a.directory, run, view.View)))
+	return writeFirstRun(a.store.directory, *cmp.Or(first, inferFirstRun(a.store.directory, run, view.View)))
 }

@@ -5,10 +5,10 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"sync/atomic"
 
-	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/identity"
@@ -160,7 +160,7 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	submitOutbox(ctx, cluster, directory, oldKey)
+	submitOutbox(ctx, directory)
 	newKey, err := loadPendingKey(ctx, directory, joined)
 	if err != nil {
 		return Identity{}, err
@@ -181,33 +181,30 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 
 // submitOutbox sends a pending update while its key is still valid. A failure costs only that round: the agent learns the
 // outcome from the cluster, and returns an update that was not saved to the residual.
-func submitOutbox(ctx context.Context, cluster *client.Client, directory string, key ed25519.PrivateKey) {
-	current, err := readState(directory)
-	if err != nil || current.Run.GetOutbox() == nil {
+func submitOutbox(ctx context.Context, directory string) {
+	if current, err := readState(directory); err != nil || current.Run.GetOutbox() == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
-	polled, err := cluster.PollView(ctx, "", protocol.ReadinessIdle)
-	view := &timedView{View: polled}
-	if err != nil || checkRollback(current, view) != nil {
+	a, err := openAgent(AgentOptions{Directory: directory, Logger: slog.New(slog.DiscardHandler)}, func(error) { cancel() })
+	if err != nil {
 		return
 	}
-	stopped := &agent{directory: directory, key: key} // The conditions of an upload need nothing else.
-	stopped.state.Store(current)
-	stopped.view.Store(view)
-	ctx, cancelGuard := stopped.guardTransfer(ctx)
-	defer cancelGuard(nil)
-	outbox, next := current.Run.getDueUpdate(view.View.View, key), *current
-	switch {
-	case outbox == nil || stopped.listMissingMarks() != nil:
-	case stopped.selectUpload(view) != nil && !stopped.isSendingBlocked():
-		next.Run.IsOutboxUnsent = false
-		if writeState(directory, &next, nil) == nil {
-			_, _, _ = cluster.SubmitUpdate(ctx, view.Run, outbox.Content)
-		}
-	case next.Run.IsOutboxUnsent && view.Member.LastSavedRound < outbox.Round: // It cannot be sent after the rotation.
-		record := next.Run.retractOutbox()
-		_ = writeState(directory, &next, []LedgerRecord{record})
+	run := a.production
+	polled, err := run.cluster.PollView(ctx, "", protocol.ReadinessIdle)
+	if err != nil || run.publishView(polled, nil) != nil {
+		return
 	}
+	view := run.store.view.Load()
+	if checkRollback(run.store.getState(), view) != nil || a.marks.listMissingMarks() != nil {
+		return
+	}
+	_ = run.uploads.uploadOutbox(ctx, view)
+	_ = run.store.changeState(string(EventReturned), func(next *state) []LedgerRecord {
+		if update := next.Run.getDueUpdate(polled.View, a.key); update != nil && next.Run.IsOutboxUnsent && view.Member.LastSavedRound < update.Round {
+			return []LedgerRecord{next.Run.retractOutbox()} // It cannot be sent after the rotation.
+		}
+		return nil
+	})
 }

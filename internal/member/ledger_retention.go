@@ -6,9 +6,11 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"log/slog"
 
 	"go.etcd.io/bbolt"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
@@ -21,23 +23,30 @@ const (
 	trimBatchLength = 32
 )
 
+// ledgerTrimmer deletes the ledger's oldest records.
+type ledgerTrimmer struct {
+	store   *runStore
+	cluster *client.Client
+	logger  *slog.Logger
+}
+
 // enforceLedgerLimit calls trimLedger after each publication until ctx ends.
-func (a *agent) enforceLedgerLimit(ctx context.Context) {
+func (t *ledgerTrimmer) enforceLedgerLimit(ctx context.Context) {
 	var view *timedView
 	var manifest digest.Digest
-	for a.waitUntil(ctx, func() bool { view = a.view.Load(); return view != nil && view.Manifest != manifest }) {
+	for t.store.waitUntil(ctx, func() bool { view = t.store.view.Load(); return view != nil && view.Manifest != manifest }) {
 		manifest = view.Manifest
-		if err := a.trimLedger(ctx, view); err != nil && ctx.Err() == nil {
-			a.logger.Warn("expired ledger records remain until the next version", "error", err)
+		if err := t.trimLedger(ctx, view); err != nil && ctx.Err() == nil {
+			t.logger.Warn("expired ledger records remain until the next version", "error", err)
 		}
 	}
 }
 
 // trimLedger deletes the oldest records above LedgerRecordLimit. A receipt that its manifest contradicts is evidence
 // against the operator, so it is appended again. One without a manifest may be, so it moves to receiptBucket.
-func (a *agent) trimLedger(ctx context.Context, view *timedView) error {
+func (t *ledgerTrimmer) trimLedger(ctx context.Context, view *timedView) error {
 	var expired, disputed, unverified []LedgerRecord
-	err := a.runLedgerTransaction(false, func(ledger *bbolt.Bucket) (err error) {
+	err := t.store.runLedgerTransaction(false, func(ledger *bbolt.Bucket) (err error) {
 		cursor := ledger.Cursor()
 		for key, content := cursor.First(); key != nil && len(expired) < trimBatchLength; key, content = cursor.Next() {
 			if binary.BigEndian.Uint64(key)+LedgerRecordLimit > ledger.Sequence() {
@@ -52,16 +61,16 @@ func (a *agent) trimLedger(ctx context.Context, view *timedView) error {
 		return err
 	}
 	for _, record := range expired {
-		if isDisputed, err := a.isRecordDisputed(ctx, record, view); protocol.GetCode(err) == protocol.CodeNotFound {
+		if isDisputed, err := t.isRecordDisputed(ctx, record, view); protocol.GetCode(err) == protocol.CodeNotFound {
 			unverified = append(unverified, record) // A restored cluster shows members no earlier run, and none shows an earlier member id.
 		} else if err != nil {
 			return err
 		} else if isDisputed {
-			a.logger.Error("the cluster's manifest contradicts its receipt or descriptor; run `sparsemerge member evidence`", "run", record.Run, "round", record.Round)
+			t.logger.Error("the cluster's manifest contradicts its receipt or descriptor; run `sparsemerge member evidence`", "run", record.Run, "round", record.Round)
 			disputed = append(disputed, LedgerRecord{Event: EventDisputed, Run: record.Run, Round: record.Round, Receipt: record.Receipt, Terms: record.Terms})
 		}
 	}
-	return a.runLedgerTransaction(true, func(ledger *bbolt.Bucket) error {
+	return t.store.runLedgerTransaction(true, func(ledger *bbolt.Bucket) error {
 		receipts, err := ledger.Tx().CreateBucketIfNotExists(receiptBucket)
 		if err != nil {
 			return err
@@ -76,18 +85,18 @@ func (a *agent) trimLedger(ctx context.Context, view *timedView) error {
 }
 
 // isRecordDisputed compares the receipt and the terms of record, each of which may be absent, with the round's manifest.
-func (a *agent) isRecordDisputed(ctx context.Context, record LedgerRecord, view *timedView) (bool, error) {
+func (t *ledgerTrimmer) isRecordDisputed(ctx context.Context, record LedgerRecord, view *timedView) (bool, error) {
 	hasTerms := record.Terms.Round > 0
 	receipt := protocol.Receipt{Run: record.Terms.Run, Member: view.Member.ID, Round: record.Terms.Round}
 	if record.Receipt != nil {
 		var err error
-		if receipt, _, err = record.Receipt.FindSigner(a.cluster.GetKeyChain()); err != nil {
+		if receipt, _, err = record.Receipt.FindSigner(t.cluster.GetKeyChain()); err != nil {
 			return false, nil //nolint:nilerr // Without a valid signature, a receipt proves nothing.
 		}
 	} else if !hasTerms {
 		return false, nil
 	}
-	manifest, _, err := a.cluster.GetManifest(ctx, receipt.Run, receipt.Round)
+	manifest, _, err := t.cluster.GetManifest(ctx, receipt.Run, receipt.Round)
 	if protocol.GetCode(err) == protocol.CodeNotFound && receipt.Run == view.Run {
 		return true, nil
 	}

@@ -2,14 +2,12 @@ package member
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"sparsemerge/internal/client"
@@ -83,26 +81,33 @@ func readSubject(directory string, run *runState) (protocol.Subject, error) {
 	return protocol.ParseSubject(content)
 }
 
+// policyChecker applies the member's policy to one run.
+type policyChecker struct {
+	store   *runStore
+	config  *liveConfig
+	subject atomic.Pointer[cachedSubject]
+}
+
 // cachedSubject caches the subject, because a specification lists every tensor.
 type cachedSubject struct {
 	protocol.Subject
 	run protocol.RunID
 }
 
-func (a *agent) getSubject(run *runState) (protocol.Subject, error) {
-	if cached := a.subject.Load(); cached != nil && cached.run == run.ID {
+func (p *policyChecker) getSubject(run *runState) (protocol.Subject, error) {
+	if cached := p.subject.Load(); cached != nil && cached.run == run.ID {
 		return cached.Subject, nil
 	}
-	subject, err := readSubject(a.directory, run)
+	subject, err := readSubject(p.store.directory, run)
 	if err == nil {
-		a.subject.Store(&cachedSubject{subject, run.ID})
+		p.subject.Store(&cachedSubject{subject, run.ID})
 	}
 	return subject, err
 }
 
 // findRefusal evaluates the policy for the state's run. Without a view of that run, it uses the last refused disclosures.
-func (a *agent) findRefusal(view *timedView) (*PolicyRefusal, error) {
-	current := a.state.Load()
+func (p *policyChecker) findRefusal(view *timedView) (*PolicyRefusal, error) {
+	current := p.store.getState()
 	if current.Run.ID.IsZero() {
 		return nil, nil //nolint:nilnil // There is no run to refuse.
 	}
@@ -110,95 +115,38 @@ func (a *agent) findRefusal(view *timedView) (*PolicyRefusal, error) {
 	if view != nil && view.Run == current.Run.ID {
 		disclosures = listCheckedDisclosures(view.View)
 	}
-	loaded, configError := readConfigFile(a.directory)
-	first, firstError := readFirstRun(a.directory)
-	subject, subjectError := a.getSubject(&current.Run)
+	loaded, configError := readConfigFile(p.store.directory, p.config.Load())
+	first, firstError := readFirstRun(p.store.directory)
+	subject, subjectError := p.getSubject(&current.Run)
 	if err := cmp.Or(configError, firstError, subjectError); err != nil {
 		return nil, fmt.Errorf("nothing is trained or sent until the policy can be checked: %w", err)
 	}
-	return evaluatePolicy(a.directory, policyCheck{Policy: loaded.Policy, firstRun: first}, current, subject, disclosures), nil
+	return evaluatePolicy(p.store.directory, policyCheck{Policy: loaded.Policy, firstRun: first}, current, subject, disclosures), nil
 }
 
 // checkPolicy returns nil if the agent may send what the member has trained.
-func (a *agent) checkPolicy() error {
-	refusal, err := a.findRefusal(a.view.Load())
+func (p *policyChecker) checkPolicy() error {
+	refusal, err := p.findRefusal(p.store.view.Load())
 	return cmp.Or(err, refusal.convertToError())
 }
 
 // admitTrainer returns nil if the trainer may take part in the run of view, and first records it if it is the member's
 // first. A finished run in which the member has trained delivers its result in any case. The caller holds transitionMutex.
-func (a *agent) admitTrainer(view *timedView) (*PolicyRefusal, error) {
-	run, isFinished := &a.state.Load().Run, view.RunState == protocol.RunFinished
-	if view.Run != run.ID || !a.hasSpecification(run) || (isFinished && run.AcceptedSequence > 0) {
+func (p *policyChecker) admitTrainer(view *timedView) (*PolicyRefusal, error) {
+	run, isFinished := &p.store.getState().Run, view.RunState == protocol.RunFinished
+	if view.Run != run.ID || !p.store.hasSpecification(run) || (isFinished && run.AcceptedSequence > 0) {
 		return nil, nil //nolint:nilnil // No training task follows.
 	}
-	refusal, err := a.findRefusal(view)
+	refusal, err := p.findRefusal(view)
 	disclosures := listDisclosures(view.View)
 	if refusal != nil || err != nil || isFinished || disclosures == nil {
 		return refusal, err
 	}
-	subject, err := a.getSubject(run)
+	subject, err := p.getSubject(run)
 	if err != nil {
 		return nil, err
 	}
-	return nil, a.recordFirstRun(subject, findWeakest(disclosures))
-}
-
-// watchPolicy publishes each change of the policy's decision and of the member's absence until ctx ends.
-func (a *agent) watchPolicy(ctx context.Context) {
-	for previous := ""; ; {
-		changed := a.changes.GetChannel()
-		if loaded, err := readConfigFile(a.directory); err == nil { // checkPolicy reports an error.
-			a.newestConfig.Store(&loaded)
-		}
-		decision := fmt.Sprint(a.checkPolicy(), a.getAbsenceReason())
-		if decision != previous {
-			previous = decision
-			a.changes.NotifySubscribers()
-		}
-		if err := a.publishDecision(ctx); err != nil && ctx.Err() == nil {
-			a.reportError(err)
-		}
-		select {
-		case <-changed:
-		case <-time.After(policyPollInterval):
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// publishDecision stores a refusal for `member status`, and keeps the member out of the roster while that or an absence lasts.
-func (a *agent) publishDecision(ctx context.Context) error {
-	view, run := a.view.Load(), &a.state.Load().Run
-	if view == nil || view.Run != run.ID || !a.hasSpecification(run) {
-		return nil
-	}
-	refusal, err := a.findRefusal(view)
-	if err != nil {
-		return err
-	}
-	var refused []protocol.Disclosure
-	if refusal != nil {
-		refused = listCheckedDisclosures(view.View)
-	}
-	if !slices.Equal(refused, run.RefusedDisclosures) {
-		err = a.changeState("policy", func(next *state) []LedgerRecord {
-			if next.Run.ID == run.ID {
-				next.Run.RefusedDisclosures = refused
-			}
-			return nil
-		})
-	}
-	// A coordinator that signs no offer would withdraw the member for good.
-	if view.Offer == nil || view.RunState == protocol.RunFinished || view.Member.Withdrawn || (refusal != nil && view.Member.Declining && !view.Member.Away) {
-		return err
-	}
-	if refusal == nil {
-		return errors.Join(err, a.publishAbsence(ctx, view, a.getAbsenceReason()))
-	}
-	a.logger.Warn(refusal.Cause, "fix", refusal.Fix)
-	return errors.Join(err, a.cluster.WithdrawFromRun(ctx, run.ID, protocol.Withdrawal{Reason: refusal.Reason, IsTemporary: true}))
+	return nil, p.recordFirstRun(subject, findWeakest(disclosures))
 }
 
 // checkRunPolicy is the finding of `member check` for the run of view, which the agent may not have entered yet.

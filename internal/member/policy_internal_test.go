@@ -99,10 +99,10 @@ func TestOpenRoundIsCheckedBesideTheSettings(t *testing.T) {
 }
 
 func TestFirstRunRisesOnlyWithItsOwnMinimum(t *testing.T) {
-	a, settings := &agent{directory: t.TempDir()}, protocol.GetDefaultRunSettings()
+	a, settings := newTestAgent(t, new(state), nil), protocol.GetDefaultRunSettings()
 	recordMinimum := func(disclosures ...protocol.Disclosure) int {
-		require.NoError(t, a.recordFirstRun(protocol.Subject{}, findWeakest(disclosures)))
-		first, err := readFirstRun(a.directory)
+		require.NoError(t, a.policy.recordFirstRun(protocol.Subject{}, findWeakest(disclosures)))
+		first, err := readFirstRun(a.store.directory)
 		require.NoError(t, err)
 		require.Empty(t, policyCheck{firstRun: first}.listViolations(protocol.Subject{}, disclosures))
 		return first.ComputeMinimumUpdates(protocol.MaximumMemberCount)
@@ -114,7 +114,7 @@ func TestFirstRunRisesOnlyWithItsOwnMinimum(t *testing.T) {
 	settings.MinimumUpdates = 12
 	require.Equal(t, 12, recordMinimum(settings.GetDisclosure(protocol.RunID{1}, 400)))
 
-	a.directory = t.TempDir()
+	a.store.directory = t.TempDir()
 	openRound := protocol.Descriptor{RosterCount: 40, MinimumUpdates: 3, HasUnequalWeights: true}
 	require.Equal(t, 3, recordMinimum(settings.GetDisclosure(protocol.RunID{1}, 40), openRound.GetDisclosure()))
 }

@@ -145,8 +145,8 @@ type UpdateEntries struct {
 }
 
 // getUpdateEntries returns the current or last saved update.
-func (a *agent) getUpdateEntries() (UpdateEntries, error) {
-	run := &a.state.Load().Run
+func (s *runStore) getUpdateEntries() (UpdateEntries, error) {
+	run := &s.getState().Run
 	update := run.GetLastUpdate()
 	if update == nil {
 		return UpdateEntries{}, nil

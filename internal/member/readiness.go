@@ -47,9 +47,9 @@ type trainerActivity struct {
 
 // restoreActivity continues from the previous agent process. A silent trainer stays attached no longer than it would have
 // there, because the member may have withdrawn a contract since.
-func (t *trainerActivity) restoreActivity(current *state) {
-	t.profile, t.lastDelta = current.Trainer, time.Now()
-	if task := current.Run.getOpenTask(); task != nil && !task.IssueTime.After(t.lastDelta) {
+func (t *trainerActivity) restoreActivity(run *runState) {
+	t.profile, t.lastDelta = run.Trainer, time.Now()
+	if task := run.getOpenTask(); task != nil && !task.IssueTime.After(t.lastDelta) {
 		t.lastActive = task.IssueTime.Add(max(protocol.ConvertSeconds(task.Descriptor.TrainingSeconds), t.profile.TaskDuration))
 	}
 }
@@ -167,30 +167,30 @@ func (t *trainerActivity) getReadiness() protocol.Readiness {
 }
 
 // getReadiness returns what the cluster should wait for.
-func (a *agent) getReadiness() protocol.Readiness {
-	view, run := a.view.Load(), &a.state.Load().Run
-	if refusal, _ := a.findRefusal(view); refusal != nil && view != nil && view.Run == run.ID {
+func (a *runAgent) getReadiness() protocol.Readiness {
+	view, run := a.store.view.Load(), &a.store.getState().Run
+	if refusal, _ := a.policy.findRefusal(view); refusal != nil && view != nil && view.Run == run.ID {
 		return protocol.ReadinessIdle
 	}
 	if outbox := run.GetOutbox(); outbox != nil {
-		if isSignedWith(outbox, a.key) && !a.isScanPending() { // A scan can take hours.
+		if isSignedWith(outbox, a.key) && !a.barrier.isScanPending() { // A scan can take hours.
 			return protocol.ReadinessReady
 		}
 		return protocol.ReadinessIdle
 	}
 	// A report of an idle member would let the result become final without its loss.
-	if view != nil && view.RunState == protocol.RunFinished && a.pendingEvaluationCount.Load() > 0 {
+	if view != nil && view.RunState == protocol.RunFinished && a.evaluations.pendingCount.Load() > 0 {
 		return protocol.ReadinessPreparing
 	}
 	// The result, and so the next run, waits for a preparing trainer. One that is past the finished task does not evaluate.
-	if view != nil && view.RunState == protocol.RunFinished && a.trainer.isPastTask(a.finishedTask.Load()) {
+	if view != nil && view.RunState == protocol.RunFinished && a.store.trainer.isPastTask(a.tasks.finishedTask.Load()) {
 		return protocol.ReadinessIdle
 	}
-	if a.isOutsideWindow() {
+	if a.config.isOutsideWindow() {
 		return protocol.ReadinessIdle
 	}
-	readiness := a.trainer.getReadiness()
-	canTrain := view != nil && view.Run == run.ID && view.RunState != protocol.RunFinished && a.coordinateMaps.isUsable(run) && a.hasCaughtUp(run, view)
+	readiness := a.store.trainer.getReadiness()
+	canTrain := view != nil && view.Run == run.ID && view.RunState != protocol.RunFinished && a.downloads.coordinateMaps.isUsable(run) && a.downloads.hasCaughtUp(run, view)
 	if readiness == protocol.ReadinessReady && !canTrain {
 		return protocol.ReadinessPreparing
 	}
@@ -198,16 +198,16 @@ func (a *agent) getReadiness() protocol.Readiness {
 }
 
 // pollView is one long poll, which it repeats whenever the readiness that it reports changes.
-func (a *agent) pollView(ctx context.Context, tag string) (client.View, error) {
+func (a *runAgent) pollView(ctx context.Context, tag string) (client.View, error) {
 	for {
 		readiness := a.getReadiness()
 		pollContext, cancel := context.WithCancel(ctx)
 		go func() {
 			defer cancel()
-			for changed := a.changes.GetChannel(); pollContext.Err() == nil && a.getReadiness() == readiness; changed = a.changes.GetChannel() {
+			for changed := a.store.changes.GetChannel(); pollContext.Err() == nil && a.getReadiness() == readiness; changed = a.store.changes.GetChannel() {
 				select {
 				case <-changed:
-				case <-a.readinessChanges.GetChannel():
+				case <-a.evaluations.completions.GetChannel():
 				case <-time.After(readinessCheckInterval):
 				case <-pollContext.Done():
 				}

@@ -29,7 +29,7 @@ func TestSilentTrainerCountsAsTrainingForTheDurationOfItsPreviousTask(t *testing
 
 func TestRestartNeitherShortensNorExtendsTheTimeoutOfASilentTrainer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		stored := &state{Trainer: trainerProfile{TaskDuration: time.Minute}, Run: runState{Task: &issuedTask{Sequence: 1, IssueTime: time.Now()}}}
+		stored := &runState{Trainer: trainerProfile{TaskDuration: time.Minute}, Task: &issuedTask{Sequence: 1, IssueTime: time.Now()}}
 		time.Sleep(30 * time.Second)
 		var trainer trainerActivity
 		trainer.restoreActivity(stored)

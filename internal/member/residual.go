@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -12,8 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"sparsemerge/internal/client/schedule"
 	"sparsemerge/internal/format/digest"
-	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/platform/durable"
 )
@@ -81,21 +82,31 @@ func replayResidual(tensorDirectory string, run *runState) ([]float32, error) {
 	return values, nil
 }
 
+// residualStore changes the stored vector of a run, and takes updates from it. Its callers hold transitionMutex.
+type residualStore struct {
+	store   *runStore
+	losses  *lossDetector
+	planner *schedule.Planner
+	key     ed25519.PrivateKey
+	// stepSeconds is the trainer's last report.
+	stepSeconds float32
+}
+
 // storeResidual writes the successor of run.Residual, which is values after change. The caller commits the result.
-func (a *agent) storeResidual(run *runState, change *residualChange, values []float32) (*storedResidual, error) {
+func (r *residualStore) storeResidual(run *runState, change *residualChange, values []float32) (*storedResidual, error) {
 	previous, number := run.Residual, uint64(1)
 	if previous != nil {
 		number += previous.Number + uint64(len(previous.Log))
 	}
-	a.onStep("residual.before_write")
+	r.store.onStep("residual.before_write")
 	// A float32 delta is as large as a checkpoint.
 	if previous == nil || len(previous.Log) >= maximumLogLength || (change.delta != nil && change.Scale == 0) ||
-		a.isLogTooLarge(run, kindResidualChange, previous.Number, len(previous.Log)) {
-		return &storedResidual{Number: number, Checksums: computeChecksums(values), vector: a.retainVector(values, 0)},
-			durable.WriteFile(a.getPath(run, kindResidual, number), weights.ViewBytes(values))
+		r.store.isLogTooLarge(run, kindResidualChange, previous.Number, len(previous.Log)) {
+		return &storedResidual{Number: number, Checksums: computeChecksums(values), vector: r.store.retainVector(values, 0)},
+			durable.WriteFile(r.store.getPath(run, kindResidual, number), weights.ViewBytes(values))
 	}
 	next, hash := *previous, sha256.New()
-	err := durable.WriteStream(a.getPath(run, kindResidualChange, number), func(file io.Writer) error {
+	err := durable.WriteStream(r.store.getPath(run, kindResidualChange, number), func(file io.Writer) error {
 		return change.encodeChange(io.MultiWriter(file, hash), run.ParameterCount)
 	})
 	next.Log, next.vector = append(slices.Clone(next.Log), digest.Digest(hash.Sum(nil))), newSharedVector(values)
@@ -103,25 +114,25 @@ func (a *agent) storeResidual(run *runState, change *residualChange, values []fl
 }
 
 // getResidual reads the files after a start, and after a change that took the cached vector but was not committed.
-func (a *agent) getResidual(run *runState) (*sharedVector, error) {
+func (r *residualStore) getResidual(run *runState) (*sharedVector, error) {
 	stored := cmp.Or(run.Residual, new(storedResidual))
 	if stored.vector != nil && !stored.vector.isTaken {
 		return stored.vector, nil
 	}
-	values, err := loadResidual(a.tensorDirectory, run)
+	values, err := loadResidual(r.store.tensorDirectory, run)
 	if err != nil {
 		return nil, err
 	}
-	stored.vector = a.retainVector(values, len(stored.Log))
+	stored.vector = r.store.retainVector(values, len(stored.Log))
 	return cmp.Or(stored.vector, newSharedVector(values)), nil
 }
 
 // recoverResidual returns the residual of the committed state. If that is corrupt, it declares the loss, which changes
 // the state, and returns zeros. The caller holds transitionMutex.
-func (a *agent) recoverResidual() (*sharedVector, error) {
+func (r *residualStore) recoverResidual() (*sharedVector, error) {
 	for {
-		run := &a.state.Load().Run
-		vector, err := a.getResidual(run)
+		run := &r.store.getState().Run
+		vector, err := r.getResidual(run)
 		if err == nil {
 			err = checkUpdateContent(run.Update)
 		}
@@ -132,24 +143,8 @@ func (a *agent) recoverResidual() (*sharedVector, error) {
 		if outbox := run.GetOutbox(); outbox != nil {
 			return nil, fmt.Errorf("%w; the loss is declared once the update of round %d is resolved", err, outbox.Round)
 		}
-		if err := a.declareLoss(*a.state.Load(), run.LastSavedRound, err.Error()); err != nil {
+		if err := r.losses.declareLoss(*r.store.getState(), run.LastSavedRound, err.Error()); err != nil {
 			return nil, err
 		}
 	}
-}
-
-// declareLoss commits next without its residual and outbox, and queues the report to the cluster.
-// The caller holds transitionMutex.
-func (a *agent) declareLoss(next state, clusterSavedRound uint32, reason string) error {
-	run := &next.Run
-	if missing := a.listMissingMarks(); missing != nil {
-		next.adoptMarks(missing)
-	}
-	run.UnreportedLoss = &protocol.StateLoss{LocalSavedRound: run.LastSavedRound, ClusterSavedRound: clusterSavedRound, Generation: next.Generation}
-	run.ClearMass()
-	run.Residual, run.LastSavedRound = nil, clusterSavedRound
-	run.StateLossCount, run.LossGeneration = run.StateLossCount+1, next.Generation
-	next.IsRecreated = false
-	a.logger.Error("state loss: the residual is declared lost and restarts at zero; saved updates are not affected", "reason", reason)
-	return a.commitState("loss", next, LedgerRecord{Event: EventLost, Run: run.ID, Round: clusterSavedRound, Reason: reason})
 }

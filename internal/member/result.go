@@ -4,11 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/format/adapter"
 	"sparsemerge/internal/format/protocol"
@@ -29,7 +32,7 @@ const (
 	stagedAdapterName = "adapter.new"
 )
 
-// Result is the version that a finished run delivers. The held version remains the last one.
+// Result is the version that a finished run delivers. The local version remains the last one.
 type Result struct {
 	protocol.RunResult
 	// VersionPath holds Version. It is empty if the last finished task that the agent issued provides that version.
@@ -48,42 +51,56 @@ type adapterResult struct {
 	AdapterPath string `json:"adapter_path"`
 }
 
+// resultFetcher downloads the candidates and the result of a run.
+type resultFetcher struct {
+	store        *runStore
+	evaluations  *evaluationReporter
+	tasks        *taskIssuer
+	downloads    *downloader
+	cluster      *client.Client
+	getReadiness func() protocol.Readiness
+	logger       *slog.Logger
+
+	// finalCandidate is the last candidate of a finished run, until the result is known, which it may be.
+	finalCandidate atomic.Pointer[downloadedVersion]
+}
+
 // handleResult also serves a run that the agent has left, whose finished task the trainer may have missed.
-func (a *agent) handleResult(request *http.Request) (any, error) {
-	run, selected, isCurrentRun, err := a.waitForResult(request)
+func (f *resultFetcher) handleResult(request *http.Request) (any, error) {
+	run, selected, isCurrentRun, err := f.waitForResult(request)
 	if err != nil {
 		return nil, err
 	}
-	defer a.finalCandidate.Store(nil)
+	defer f.finalCandidate.Store(nil)
 	if selected.IsUndecided && request.URL.Query().Has(lastParameter) {
 		selected.Version = selected.LastVersion
 	}
-	if task := a.finishedTask.Load(); isCurrentRun && task != nil && task.Run == run && task.Version == selected.Version {
+	if task := f.tasks.finishedTask.Load(); isCurrentRun && task != nil && task.Run == run && task.Version == selected.Version {
 		return Result{RunResult: selected}, nil
 	}
-	version, err := a.downloadResult(request.Context(), run, selected)
+	version, err := f.downloadResult(request.Context(), run, selected)
 	if err != nil {
 		return nil, convertMissingRun(run, err)
 	}
-	result := Result{RunResult: selected, VersionPath: filepath.Join(a.tensorDirectory, resultFileName)}
+	result := Result{RunResult: selected, VersionPath: filepath.Join(f.store.tensorDirectory, resultFileName)}
 	return result, writeRecomputableContent(result.VersionPath, weights.ViewBytes(version.Values))
 }
 
 // handleAdapter serves a trainer that has no model of the run.
-func (a *agent) handleAdapter(request *http.Request) (any, error) {
-	defer a.finalCandidate.Store(nil)
-	run, selected, _, err := a.waitForResult(request)
+func (f *resultFetcher) handleAdapter(request *http.Request) (any, error) {
+	defer f.finalCandidate.Store(nil)
+	run, selected, _, err := f.waitForResult(request)
 	if err != nil || selected.IsUndecided || request.URL.Query().Get("held_version") == strconv.FormatUint(uint64(selected.Version), 10) {
 		return adapterResult{RunResult: selected}, err
 	}
-	version, err := a.downloadResult(request.Context(), run, selected)
+	version, err := f.downloadResult(request.Context(), run, selected)
 	if err == nil && version.Specification.HasCoordinateMap() {
-		version.CoordinateMap, err = a.readCoordinateMap(request.Context(), run, version.Specification)
+		version.CoordinateMap, err = f.readCoordinateMap(request.Context(), run, version.Specification)
 	}
 	if err != nil {
 		return nil, convertMissingRun(run, err)
 	}
-	result := adapterResult{RunResult: selected, AdapterPath: filepath.Join(a.directory, stagedAdapterName)}
+	result := adapterResult{RunResult: selected, AdapterPath: filepath.Join(f.store.runDirectory, stagedAdapterName)}
 	if err := os.RemoveAll(result.AdapterPath); err != nil {
 		return nil, err
 	}
@@ -91,18 +108,18 @@ func (a *agent) handleAdapter(request *http.Request) (any, error) {
 }
 
 // waitForResult returns the result of the request's run, and whether that run is still the cluster's newest.
-func (a *agent) waitForResult(request *http.Request) (run protocol.RunID, selected protocol.RunResult, isCurrentRun bool, err error) {
-	a.trainer.resetReadiness()
+func (f *resultFetcher) waitForResult(request *http.Request) (run protocol.RunID, selected protocol.RunResult, isCurrentRun bool, err error) {
+	f.store.trainer.resetReadiness()
 	if run, err = parseRunID(request); err != nil {
 		return run, selected, false, err
 	}
-	if err := a.checkDelivery(request.Context()); err != nil {
+	if err := f.evaluations.checkDelivery(request.Context()); err != nil {
 		return run, selected, false, err
 	}
-	if selected, err = a.cluster.WaitForResult(request.Context(), run); err != nil {
+	if selected, err = f.cluster.WaitForResult(request.Context(), run); err != nil {
 		return run, selected, false, convertMissingRun(run, err)
 	}
-	view, err := a.cluster.PollView(request.Context(), "", a.getReadiness())
+	view, err := f.cluster.PollView(request.Context(), "", f.getReadiness())
 	if err != nil {
 		return run, selected, false, err
 	}
@@ -137,33 +154,33 @@ func convertMissingRun(run protocol.RunID, err error) error {
 }
 
 // downloadResult returns the verified result without its coordinate map.
-func (a *agent) downloadResult(ctx context.Context, run protocol.RunID, selected protocol.RunResult) (adapter.Version, error) {
-	if held := a.finalCandidate.Load(); held != nil && held.run == run && held.number == selected.Version {
-		return held.content, nil
+func (f *resultFetcher) downloadResult(ctx context.Context, run protocol.RunID, selected protocol.RunResult) (adapter.Version, error) {
+	if local := f.finalCandidate.Load(); local != nil && local.run == run && local.number == selected.Version {
+		return local.content, nil
 	}
-	a.logger.Warn("downloading the run's result", "version", selected.Version, "last_version", selected.LastVersion)
-	return a.downloadEarlierVersion(ctx, run, selected.Version)
+	f.logger.Warn("downloading the run's result", "version", selected.Version, "last_version", selected.LastVersion)
+	return f.downloadEarlierVersion(ctx, run, selected.Version)
 }
 
-// downloadEarlierVersion leaves the held version unchanged.
-func (a *agent) downloadEarlierVersion(ctx context.Context, run protocol.RunID, version uint32) (adapter.Version, error) {
-	specification, _, err := a.cluster.GetSpecification(ctx, run)
+// downloadEarlierVersion leaves the local version unchanged.
+func (f *resultFetcher) downloadEarlierVersion(ctx context.Context, run protocol.RunID, version uint32) (adapter.Version, error) {
+	specification, _, err := f.cluster.GetSpecification(ctx, run)
 	if err != nil {
 		return adapter.Version{}, err
 	}
-	defer a.download.Store(nil)
+	defer f.downloads.progress.Store(nil)
 	earlier, err := model.NewModel(run, specification.ParameterCount)
 	if err != nil {
 		return adapter.Version{}, err
 	}
-	if err := earlier.SynchronizeVersion(ctx, a.getVersionSource(), version); err != nil {
+	if err := earlier.SynchronizeVersion(ctx, f.downloads.getVersionSource(), version); err != nil {
 		return adapter.Version{}, fmt.Errorf("download version %d: %w", version, err)
 	}
 	return adapter.Version{Specification: specification, Values: earlier.Values}, nil
 }
 
-func (a *agent) readCoordinateMap(ctx context.Context, run protocol.RunID, specification protocol.Specification) ([]byte, error) {
-	content, err := a.cluster.OpenCoordinateMap(ctx, run, specification)
+func (f *resultFetcher) readCoordinateMap(ctx context.Context, run protocol.RunID, specification protocol.Specification) ([]byte, error) {
+	content, err := f.cluster.OpenCoordinateMap(ctx, run, specification)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"slices"
 
 	"sparsemerge/internal/client"
@@ -31,8 +30,8 @@ type RunDescription struct {
 	RunTerms
 }
 
-func (a *agent) getRunTerms(run *runState, view *timedView) RunTerms {
-	terms := RunTerms{SpecificationPath: a.getSpecificationPath(run), Rounds: view.Rounds, ContractCount: view.Member.ContractCount}
+func (s *runStore) getRunTerms(run *runState, view *timedView) RunTerms {
+	terms := RunTerms{SpecificationPath: s.getSpecificationPath(run), Rounds: view.Rounds, ContractCount: view.Member.ContractCount}
 	if privacy := getTrainerPrivacy(view.View); privacy.IsRequired() {
 		terms.Privacy = &privacy
 	}
@@ -47,25 +46,12 @@ func getTrainerPrivacy(view client.View) protocol.Privacy {
 	return view.Privacy
 }
 
-// describeRun returns nil until the agent has the specification of a current run other than previousID, and its status
-// shows any loss.
-func (a *agent) describeRun(previousID string) (*RunDescription, error) {
-	a.transitionMutex.Lock()
-	defer a.transitionMutex.Unlock()
-	view, run := a.view.Load(), &a.state.Load().Run
-	if view == nil || view.Run != run.ID || run.ID.String() == previousID || !a.hasSpecification(run) || a.describeLoss(view) != "" {
-		return nil, nil //nolint:nilnil // No run is a regular result.
-	}
-	refusal, err := a.admitTrainer(view)
-	return &RunDescription{Run: run.ID, RunState: view.RunState, PolicyRefusal: refusal, RunTerms: a.getRunTerms(run, view)}, err
-}
-
 // enterRun replaces the current run's state if the view names another run, or the directory was enrolled as another member.
-func (a *agent) enterRun(ctx context.Context, view *timedView) error {
+func (a *runAgent) enterRun(ctx context.Context, view *timedView) error {
 	if err := a.restoreFirstRun(ctx, view); err != nil {
 		return err
 	}
-	current := a.state.Load()
+	current := a.store.getState()
 	if current.Run.ID == view.Run && current.Run.Member == view.Member.ID {
 		return a.restoreSpecification(ctx, &current.Run)
 	}
@@ -75,11 +61,11 @@ func (a *agent) enterRun(ctx context.Context, view *timedView) error {
 	}
 	if outbox := current.Run.GetOutbox(); outbox != nil {
 		// A conclusive refusal means that the cluster no longer has that round.
-		if err := a.resolveByManifest(ctx, outbox); err != nil && protocol.GetCode(err) == "" {
+		if err := a.uploads.resolveByManifest(ctx, outbox); err != nil && protocol.GetCode(err) == "" {
 			return err
 		}
 	}
-	if err := a.reportLoss(ctx); err != nil && protocol.GetCode(err) == "" {
+	if err := a.losses.reportLoss(ctx); err != nil && protocol.GetCode(err) == "" {
 		return err
 	}
 	run := runState{ID: view.Run, Member: view.Member.ID}
@@ -89,11 +75,11 @@ func (a *agent) enterRun(ctx context.Context, view *timedView) error {
 	}
 	run.ParameterCount, run.CoordinateMap = specification.ParameterCount, specification.CoordinateMap
 	run.CoordinateMapHead = specification.CoordinateMapHead
-	a.runMutex.Lock()
-	defer a.runMutex.Unlock()
+	a.downloads.runMutex.Lock()
+	defer a.downloads.runMutex.Unlock()
 	a.cluster.SetRequiredLink(0)
 	a.logger.Info("entering run", "run", run.ID, "parameter_count", run.ParameterCount)
-	return a.changeState("run", func(next *state) (records []LedgerRecord) {
+	return a.store.changeState("run", func(next *state) (records []LedgerRecord) {
 		if previous := next.Run.ID; !previous.IsZero() {
 			records = append(records, LedgerRecord{Event: EventRetired, Run: previous})
 			if previous != run.ID {
@@ -105,26 +91,18 @@ func (a *agent) enterRun(ctx context.Context, view *timedView) error {
 	})
 }
 
-func (a *agent) getSpecificationPath(run *runState) string {
-	return filepath.Join(a.tensorDirectory, run.getSpecificationName())
-}
-
-func (a *agent) hasSpecification(run *runState) bool {
-	return isFilePresent(a.getSpecificationPath(run))
-}
-
-func (a *agent) restoreSpecification(ctx context.Context, run *runState) error {
-	if a.hasSpecification(run) {
+func (a *runAgent) restoreSpecification(ctx context.Context, run *runState) error {
+	if a.store.hasSpecification(run) {
 		return nil
 	}
 	if _, err := a.storeSpecification(ctx, run); err != nil {
 		return err
 	}
-	a.changes.NotifySubscribers()
+	a.store.changes.NotifySubscribers()
 	return nil
 }
 
-func (a *agent) storeSpecification(ctx context.Context, run *runState) (protocol.Specification, error) {
+func (a *runAgent) storeSpecification(ctx context.Context, run *runState) (protocol.Specification, error) {
 	specification, encoded, err := a.cluster.GetSpecification(ctx, run.ID)
 	if err != nil {
 		return specification, err
@@ -132,8 +110,8 @@ func (a *agent) storeSpecification(ctx context.Context, run *runState) (protocol
 	if err := specification.ValidateFields(); err != nil {
 		return specification, fmt.Errorf("this release cannot read the run: %w; upgrade sparsemerge", err)
 	}
-	if err := durable.MakeDirectory(a.tensorDirectory); err != nil { // It may have been deleted to free a disk.
+	if err := durable.MakeDirectory(a.store.tensorDirectory); err != nil { // It may have been deleted to free a disk.
 		return specification, err
 	}
-	return specification, durable.WriteFile(a.getSpecificationPath(run), encoded)
+	return specification, durable.WriteFile(a.store.getSpecificationPath(run), encoded)
 }

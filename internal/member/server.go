@@ -61,11 +61,11 @@ type WithdrawalRequest struct {
 
 // serveTrainer answers the trainer until ctx ends, and then completes the requests in progress.
 func (a *agent) serveTrainer(ctx context.Context, onListen func(socketPath string)) error {
-	socketPath, err := createSocketPath(a.directory)
+	socketPath, err := createSocketPath(a.store.directory)
 	if err != nil {
 		return err
 	}
-	if socketDirectory := filepath.Dir(socketPath); socketDirectory != a.directory {
+	if socketDirectory := filepath.Dir(socketPath); socketDirectory != a.store.directory {
 		defer func() { _ = os.Remove(socketDirectory) }()
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "unix", socketPath)
@@ -76,19 +76,19 @@ func (a *agent) serveTrainer(ctx context.Context, onListen func(socketPath strin
 	if err := os.Chmod(socketPath, 0o600); err != nil {
 		return err
 	}
-	addressPath := filepath.Join(a.directory, addressFileName)
+	addressPath := filepath.Join(a.store.directory, addressFileName)
 	_ = os.Remove(addressPath) // It exists only after a crash.
 	if err := writeRecomputableContent(addressPath, []byte(socketPath)); err != nil {
 		return err
 	}
 	defer func() { _ = os.Remove(addressPath) }()
-	a.logger.Info("agent started", "member", a.config.Name, "socket", socketPath)
+	a.logger.Info("agent started", "member", a.config.Load().Name, "socket", socketPath)
 	if onListen != nil {
 		onListen(socketPath)
 	}
 
-	server := &http.Server{Handler: a.newHandler(ctx), ReadHeaderTimeout: time.Minute, BaseContext: func(net.Listener) context.Context { return ctx }}
-	go func() { a.stop(server.Serve(listener)) }()
+	server := &http.Server{Handler: a.production.newHandler(ctx), ReadHeaderTimeout: time.Minute, BaseContext: func(net.Listener) context.Context { return ctx }}
+	go func() { a.store.stop(server.Serve(listener)) }()
 	<-ctx.Done()
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
@@ -116,14 +116,14 @@ func createSocketPath(directory string) (string, error) {
 	return filepath.Join(socketDirectory, socketFileName), err
 }
 
-func (a *agent) newHandler(ctx context.Context) http.Handler {
+func (a *runAgent) newHandler(ctx context.Context) http.Handler {
 	mux := http.NewServeMux()
 	handle := func(route protocol.Route, respond func(*http.Request) (any, error)) {
 		mux.HandleFunc(string(route), func(writer http.ResponseWriter, request *http.Request) {
 			request.Body = http.MaxBytesReader(writer, request.Body, maximumRequestSize)
 			result, err := respond(request)
 			if err != nil && protocol.GetCode(err) == "" {
-				a.reportError(err)
+				a.retries.reportError(err)
 			}
 			writeResponse(writer, result, err)
 		})
@@ -143,35 +143,35 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 		})
 	}
 	handle(routeStatus, func(request *http.Request) (any, error) {
-		if !request.URL.Query().Has(observerParameter) && a.state.Load().Run.Task != nil {
-			a.trainer.recordRequest(false)
+		if !request.URL.Query().Has(observerParameter) && a.store.getState().Run.Task != nil {
+			a.store.trainer.recordRequest(false)
 		}
 		return a.getStatus(), nil
 	})
 	handlePoll(routeRun, func(request *http.Request, previousID string) (any, bool, error) {
-		a.trainer.recordRunRequest()
-		a.changes.NotifySubscribers()
+		a.store.trainer.recordRunRequest()
+		a.store.changes.NotifySubscribers()
 		var run *RunDescription
 		var err error
-		isFound := a.waitUntil(request.Context(), func() bool { run, err = a.describeRun(previousID); return run != nil })
+		isFound := a.store.waitUntil(request.Context(), func() bool { run, err = a.tasks.describeRun(previousID); return run != nil })
 		return run, isFound, err
 	})
 	handlePoll(routeTask, func(request *http.Request, previousID string) (any, bool, error) {
 		if err := protocol.CheckLevel(request.Header.Get(protocol.HeaderProtocol), protocol.CodeMalformed); err != nil {
 			return nil, false, err
 		}
-		a.trainer.recordPreviousTask(previousID)
-		a.isTrainerScanning.Store(request.URL.Query().Has(scanningParameter))
-		a.trainer.setNeedsVersions(!request.URL.Query().Has(previewsParameter))
-		task, err := a.waitForTask(request.Context(), previousID, parseTrainerMode(request.URL.Query()))
+		a.store.trainer.recordPreviousTask(previousID)
+		a.barrier.isTrainerScanning.Store(request.URL.Query().Has(scanningParameter))
+		a.store.trainer.setNeedsVersions(!request.URL.Query().Has(previewsParameter))
+		task, err := a.tasks.waitForTask(request.Context(), previousID, parseTrainerMode(request.URL.Query()))
 		return task, task != nil, err
 	})
-	handle(routeResult, a.handleResult)
-	handle(routeAdapter, a.handleAdapter)
-	handle(routeCandidate, a.handleCandidate)
+	handle(routeResult, a.results.handleResult)
+	handle(routeAdapter, a.results.handleAdapter)
+	handle(routeCandidate, a.results.handleCandidate)
 	for _, route := range []protocol.Route{routeStart, routeVersion, routePreview} {
 		handlePoll(route, func(request *http.Request, _ string) (any, bool, error) {
-			start, err := a.waitForStartPoint(request, route)
+			start, err := a.startPoints.waitForStartPoint(request, route)
 			return start, start != nil, err
 		})
 	}
@@ -185,19 +185,19 @@ func (a *agent) newHandler(ctx context.Context) http.Handler {
 		return struct{}{}, a.cluster.WithdrawFromRun(callContext, withdrawal.Run, withdrawal.Withdrawal)
 	})
 	handle(routeAbsence, func(*http.Request) (any, error) { return struct{}{}, a.handleAbsence() })
-	handle(routeUpdate, func(*http.Request) (any, error) { return a.getUpdateEntries() })
+	handle(routeUpdate, func(*http.Request) (any, error) { return a.store.getUpdateEntries() })
 	handle(routeDelta, func(request *http.Request) (any, error) {
 		delta, err := decodeRequest[DeltaRequest](request)
 		if err == nil {
-			a.trainer.recordRequest(true)
-			err = a.confirmDelta(request.Context(), delta)
+			a.store.trainer.recordRequest(true)
+			err = a.deltas.confirmDelta(request.Context(), delta)
 		}
 		return DeltaResponse{AcceptedSequence: delta.Sequence}, err
 	})
 	handle(routeEvaluation, func(request *http.Request) (any, error) {
 		evaluation, err := decodeRequest[EvaluationRequest](request)
 		if err == nil {
-			err = a.forwardEvaluation(ctx, evaluation)
+			err = a.evaluations.forwardEvaluation(ctx, evaluation)
 		}
 		return struct{}{}, err
 	})

@@ -28,10 +28,10 @@ func computeRequiredMbit(bytesPerSecond float64) float64 {
 }
 
 // hasCaughtUp reports whether the member can take part in the view's round, or soon will.
-func (a *agent) hasCaughtUp(run *runState, view *timedView) bool {
+func (d *downloader) hasCaughtUp(run *runState, view *timedView) bool {
 	lagLimit := uint32(minimumReadyLag)
-	if view.Round != nil && schedule.IsPipelined(view.Round) && a.trainer.getProfile().Mode == ModePipelined {
-		if lagLimit = schedule.MaximumSlowLag; run.Residual != nil && a.trainer.isTraining() {
+	if view.Round != nil && schedule.IsPipelined(view.Round) && d.store.trainer.getProfile().Mode == ModePipelined {
+		if lagLimit = schedule.MaximumSlowLag; run.Residual != nil && d.store.trainer.isTraining() {
 			lagLimit = maximumUpdateLag
 		}
 	}
@@ -40,26 +40,26 @@ func (a *agent) hasCaughtUp(run *runState, view *timedView) bool {
 
 // recordDownload follows the download of a version or preview, whose byteCount bytes took duration. It reports a link that
 // leaves the member too far behind, or leaves too little of a round for the upload.
-func (a *agent) recordDownload(byteCount int64, duration time.Duration) {
-	view, bytesPerSecond, requiredMbit := a.view.Load(), float64(byteCount)/duration.Seconds(), 0.0
+func (d *downloader) recordDownload(byteCount int64, duration time.Duration) {
+	view, bytesPerSecond, requiredMbit := d.store.view.Load(), float64(byteCount)/duration.Seconds(), 0.0
 	switch round, timeoutCount := view.Round, view.Member.TimeoutCount; {
 	case round == nil:
-	case !a.hasCaughtUp(&a.state.Load().Run, view):
+	case !d.hasCaughtUp(&d.store.getState().Run, view):
 		if duration < minimumMeasurementTime {
 			return
 		}
 		if bytesPerSecond < slowLinkShare*view.SlowestLinkMbit*bytesPerMegabit {
 			requiredMbit = computeRequiredMbit(bytesPerSecond)
-			a.reportError(fmt.Errorf("this member is too far behind to train, and its link carries %.2g Mbit/s; ask the operator to lower slowest_link_mbit to %g",
+			d.retries.reportError(fmt.Errorf("this member is too far behind to train, and its link carries %.2g Mbit/s; ask the operator to lower slowest_link_mbit to %g",
 				bytesPerSecond/bytesPerMegabit, requiredMbit))
 		}
 	case timeoutCount >= protocol.LateMemberThreshold:
 		remedy := "use a faster machine, or ask the operator to raise training_seconds"
-		if transferSeconds := (duration + a.planner.GetLeadTime(view.View)).Seconds(); transferSeconds > round.RoundSeconds {
+		if transferSeconds := (duration + d.planner.GetLeadTime(view.View)).Seconds(); transferSeconds > round.RoundSeconds {
 			requiredMbit = computeRequiredMbit(min(bytesPerSecond, (float64(byteCount)+float64(round.Plan.ByteLimit))/transferSeconds))
 			remedy = fmt.Sprintf("use a faster link, or ask the operator to lower slowest_link_mbit to %g", requiredMbit)
 		}
-		a.logger.Warn("this member's updates arrive too late to be saved; "+remedy, "expired_reservations", timeoutCount)
+		d.logger.Warn("this member's updates arrive too late to be saved; "+remedy, "expired_reservations", timeoutCount)
 	}
-	a.cluster.SetRequiredLink(requiredMbit)
+	d.cluster.SetRequiredLink(requiredMbit)
 }

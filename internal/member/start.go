@@ -29,24 +29,31 @@ type startPoint struct {
 	plan       recipe.Plan
 }
 
-// createStartPoint returns the held version with or without the step ahead, or nil if the next version is replacing it in
+// startPointSource combines the version and the residual of a run for its trainer.
+type startPointSource struct {
+	store     *runStore
+	residuals *residualStore
+	versions  *versionStore
+}
+
+// createStartPoint returns the local version with or without the step ahead, or nil if the next version is replacing it in
 // memory. The caller holds transitionMutex.
-func (a *agent) createStartPoint(held *heldVersion, hasStepAhead bool) (start *startPoint, err error) {
-	run := &a.state.Load().Run
-	start = &startPoint{version: held.Number, isPreview: held.IsPreview, weights: held.vector}
+func (p *startPointSource) createStartPoint(local *localVersion, hasStepAhead bool) (start *startPoint, err error) {
+	run := &p.store.getState().Run
+	start = &startPoint{version: local.Number, isPreview: local.IsPreview, weights: local.vector}
 	if start.weights == nil {
 		start.weights = newSharedVector(allocateVector(run.ParameterCount))
-		if err := readVector(a.getPath(run, held.getCheckpointKind(), uint64(held.Number)), start.weights.values); err != nil {
-			a.setVerifiedVersion(nil)
+		if err := readVector(p.store.getPath(run, local.getCheckpointKind(), uint64(local.Number)), start.weights.values); err != nil {
+			p.versions.setVerifiedVersion(nil)
 			return nil, err
 		}
 	}
 	if hasStepAhead && run.hasStepAhead() {
 		start.plan = run.Task.Descriptor.Plan
-		if start.residual, err = a.recoverResidual(); err != nil {
+		if start.residual, err = p.residuals.recoverResidual(); err != nil {
 			return nil, err
 		}
-		if update := a.state.Load().Run.Update; update != nil && update.Round <= held.Number && (update.IsSaved || update.Round == a.view.Load().Member.LastSavedRound) {
+		if update := p.store.getState().Run.Update; update != nil && update.Round <= local.Number && (update.IsSaved || update.Round == p.store.view.Load().Member.LastSavedRound) {
 			start.levelValue = update.LevelValue
 			start.entries, err = decodeEntries(update.Content, run.ParameterCount)
 		}
@@ -67,14 +74,14 @@ func (s *startPoint) releaseVectors() {
 }
 
 // writeStartFile replaces the start_path of the round's task, whose version has a checkpoint. The caller holds transitionMutex.
-func (a *agent) writeStartFile(version, round uint32) error {
-	isPreview := !isFilePresent(a.getPath(&a.state.Load().Run, kindVersion, uint64(version)))
-	start, err := a.createStartPoint(&heldVersion{Number: version, IsPreview: isPreview}, true)
+func (p *startPointSource) writeStartFile(version, round uint32) error {
+	isPreview := !isFilePresent(p.store.getPath(&p.store.getState().Run, kindVersion, uint64(version)))
+	start, err := p.createStartPoint(&localVersion{Number: version, IsPreview: isPreview}, true)
 	if err != nil {
 		return err
 	}
 	defer start.releaseVectors()
-	return writeRecomputable(a.getPath(&a.state.Load().Run, kindStart, uint64(round)), start.writeValues)
+	return writeRecomputable(p.store.getPath(&p.store.getState().Run, kindStart, uint64(round)), start.writeValues)
 }
 
 func (s *startPoint) writeValues(writer io.Writer) error {
@@ -107,28 +114,28 @@ func (s *startPoint) writeResponse(writer http.ResponseWriter) {
 }
 
 // waitForStartPoint returns nil if the request ends before the agent holds the query's minimum_version.
-func (a *agent) waitForStartPoint(request *http.Request, route protocol.Route) (start *startPoint, err error) {
+func (p *startPointSource) waitForStartPoint(request *http.Request, route protocol.Route) (start *startPoint, err error) {
 	query := request.URL.Query()
 	minimumVersion, err := strconv.ParseUint(query.Get("minimum_version"), 10, 32)
 	if err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "minimum_version is %.40q, expected a version number", query.Get("minimum_version"))
 	}
 	if route == routeVersion {
-		a.trainer.setNeedsVersions(true)
-		a.changes.NotifySubscribers()
+		p.store.trainer.setNeedsVersions(true)
+		p.store.changes.NotifySubscribers()
 	}
-	a.trainer.countStartRequests(1)
-	defer a.trainer.countStartRequests(-1)
-	a.waitUntil(request.Context(), func() bool {
-		a.transitionMutex.Lock()
-		defer a.transitionMutex.Unlock()
-		if run, held := &a.state.Load().Run, a.verifiedVersion.Load(); run.ID.String() != query.Get("run_id") {
+	p.store.trainer.countStartRequests(1)
+	defer p.store.trainer.countStartRequests(-1)
+	p.store.waitUntil(request.Context(), func() bool {
+		p.store.transitionMutex.Lock()
+		defer p.store.transitionMutex.Unlock()
+		if run, local := &p.store.getState().Run, p.versions.verified.Load(); run.ID.String() != query.Get("run_id") {
 			// A recreated or restored state names no run or an earlier one, until the agent has entered the view's.
-			if view := a.view.Load(); view != nil && view.Run == run.ID {
+			if view := p.store.view.Load(); view != nil && view.Run == run.ID {
 				err = protocol.NewRefusal(protocol.CodeConflict, "run_id is %.40q, but the current run is %s", query.Get("run_id"), run.ID)
 			}
-		} else if held != nil && held == run.Version && uint64(held.Number) >= minimumVersion && (route != routeVersion || !held.IsPreview) {
-			start, err = a.createStartPoint(held, route == routeStart)
+		} else if local != nil && local == run.Version && uint64(local.Number) >= minimumVersion && (route != routeVersion || !local.IsPreview) {
+			start, err = p.createStartPoint(local, route == routeStart)
 		}
 		return start != nil || err != nil
 	})

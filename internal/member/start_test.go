@@ -13,18 +13,18 @@ import (
 // The cluster tests repeat a long poll that times out, so they would not detect a lost notification.
 func TestWaitingRequestGetsTheSuccessorOfATakenVersionAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := new(agent)
-		holdVersion := func(number uint32, values []float32) *sharedVector {
-			held := &heldVersion{Number: number, vector: newSharedVector(values)}
-			a.state.Store(&state{Run: runState{Version: held}})
-			a.setVerifiedVersion(held)
-			return held.vector
+		a := newTestAgent(t, new(state), nil)
+		storeVersion := func(number uint32, values []float32) *sharedVector {
+			local := &localVersion{Number: number, vector: newSharedVector(values)}
+			a.store.current.Store(&state{Run: runState{Version: local}})
+			a.tasks.versions.setVerifiedVersion(local)
+			return local.vector
 		}
-		values := holdVersion(1, []float32{1}).takeValues()
+		values := storeVersion(1, []float32{1}).takeValues()
 		starts := make(chan *startPoint, 1)
 		go func() {
-			target := "/v1/version?minimum_version=1&run_id=" + a.state.Load().Run.ID.String()
-			start, err := a.waitForStartPoint(httptest.NewRequestWithContext(t.Context(), http.MethodGet, target, nil), routePreview)
+			target := "/v1/version?minimum_version=1&run_id=" + a.store.current.Load().Run.ID.String()
+			start, err := a.startPoints.waitForStartPoint(httptest.NewRequestWithContext(t.Context(), http.MethodGet, target, nil), routePreview)
 			assert.NoError(t, err)
 			starts <- start
 		}()
@@ -32,7 +32,7 @@ func TestWaitingRequestGetsTheSuccessorOfATakenVersionAtOnce(t *testing.T) {
 		require.Empty(t, starts)
 
 		values[0] = 2
-		successor := holdVersion(2, values)
+		successor := storeVersion(2, values)
 		synctest.Wait()
 		require.Len(t, starts, 1)
 		start := <-starts

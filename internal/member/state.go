@@ -31,9 +31,8 @@ type state struct {
 	ExclusionCount uint64           `json:"exclusion_count,omitempty"`
 	Exclusions     exclusionHistory `json:"exclusions,omitzero"`
 
-	Trainer       trainerProfile `json:"trainer,omitzero"`
-	BytesSent     int64          `json:"bytes_sent"`
-	BytesReceived int64          `json:"bytes_received"`
+	BytesSent     int64 `json:"bytes_sent"`
+	BytesReceived int64 `json:"bytes_received"`
 }
 
 // runState is the state of the current run. ID is zero before the first run.
@@ -44,8 +43,10 @@ type runState struct {
 	CoordinateMap     protocol.BlobReference `json:"coordinate_map,omitzero"`
 	CoordinateMapHead protocol.BlobReference `json:"coordinate_map_head,omitzero"`
 
+	Trainer trainerProfile `json:"trainer,omitzero"`
+
 	// Version is the high-water mark: no older version is accepted.
-	Version       *heldVersion   `json:"version,omitempty"`
+	Version       *localVersion  `json:"version,omitempty"`
 	Task          *issuedTask    `json:"task,omitempty"`
 	AcceptedDelta *deltaIdentity `json:"accepted_delta,omitempty"` // of AcceptedSequence; nil before release 0.5.0
 	// Residual is the stored vector of Account, or nil for all zeros.
@@ -72,9 +73,9 @@ type issuedTask struct {
 	Descriptor protocol.Descriptor `json:"descriptor"`
 	Weight     uint32              `json:"weight"`
 	IssueTime  time.Time           `json:"issue_time,omitzero"`
-	// HeldVersion and IsStandby describe the member at IssueTime.
-	HeldVersion uint32 `json:"held_version,omitzero"`
-	IsStandby   bool   `json:"is_standby,omitzero"`
+	// LocalVersion and IsStandby describe the member at IssueTime.
+	LocalVersion uint32 `json:"held_version,omitzero"`
+	IsStandby    bool   `json:"is_standby,omitzero"`
 }
 
 // getOpenTask returns the task whose delta has not been accepted, or nil.

@@ -2,13 +2,12 @@ package member
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
-	"time"
+	"sync/atomic"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/platform/wait"
 )
 
 // Nothing on a restored machine can reveal the restore, so the cluster keeps each member directory's newest mark, and a
@@ -54,52 +53,46 @@ func (s *state) listMissingMarks(witnessed ...*protocol.StateMark) (missing []pr
 	return missing
 }
 
+// markTracker compares the directory's state with the marks that the cluster has reported.
+type markTracker struct {
+	store *stateStore
+	// viewedMark is that of the last view. recordedMark is the last answer to recordMarks, until a later view supersedes it.
+	viewedMark, recordedMark atomic.Pointer[protocol.StateMark]
+}
+
+// observeView forgets earlierMark, which was recorded before the request for view, because a restore may have lost it.
+func (m *markTracker) observeView(view client.View, earlierMark *protocol.StateMark) {
+	m.viewedMark.Store(view.Member.StateMark)
+	m.recordedMark.CompareAndSwap(earlierMark, nil)
+}
+
 // listClusterMarks returns what the cluster has reported. An element is nil without a current report.
-func (a *agent) listClusterMarks() []*protocol.StateMark {
-	recorded := a.recordedMark.Load() // Loaded first, because publishView forgets it after it has stored a later view.
-	if view := a.view.Load(); view != nil {
-		return []*protocol.StateMark{view.Member.StateMark, recorded}
-	}
-	return nil
+func (m *markTracker) listClusterMarks() []*protocol.StateMark {
+	recorded := m.recordedMark.Load() // Loaded first, because observeView forgets it last.
+	return []*protocol.StateMark{m.viewedMark.Load(), recorded}
 }
 
 // listMissingMarks returns the evidence that the directory is an old copy.
-func (a *agent) listMissingMarks() []protocol.StateMark {
-	witnessed := a.listClusterMarks()
-	return a.state.Load().listMissingMarks(witnessed...) // Loaded last, so that a concurrent commit is no evidence.
+func (m *markTracker) listMissingMarks() []protocol.StateMark {
+	witnessed := m.listClusterMarks()
+	return m.store.current.Load().listMissingMarks(witnessed...) // Loaded last, so that a concurrent commit is no evidence.
 }
 
-// isMarkUnrecorded reports whether the cluster stores marks, but is not known to have that of current.
-func (a *agent) isMarkUnrecorded(current *state) bool {
-	marks := a.listClusterMarks()
-	return marks != nil && marks[0] != nil &&
-		!slices.ContainsFunc(marks, func(mark *protocol.StateMark) bool { return mark != nil && mark.IsSameState(current.getMark()) })
+// isMarkRecorded reports whether the cluster is known to have the mark of current.
+func (m *markTracker) isMarkRecorded(current *state) bool {
+	return slices.ContainsFunc(m.listClusterMarks(), func(mark *protocol.StateMark) bool { return mark != nil && mark.IsSameState(current.getMark()) })
 }
 
-// recordMarks sends each new mark to the cluster until ctx ends. It runs beside the upload, which it would otherwise delay.
-func (a *agent) recordMarks(ctx context.Context) {
-	for a.waitUntil(ctx, func() bool { return a.isMarkUnrecorded(a.state.Load()) && a.listMissingMarks() == nil }) {
-		startTime := time.Now()
-		recorded, err := a.cluster.RecordStateMark(ctx, a.state.Load().getMark())
-		if ctx.Err() != nil {
-			return
-		}
-		if err != nil {
-			a.reportError(fmt.Errorf("record the state mark: %w", err))
-			wait.SleepForDuration(ctx, viewRetryInterval)
-			continue
-		}
-		a.planner.RecordRoundTrip(time.Since(startTime))
-		a.recordedMark.Store(&recorded)
-		a.changes.NotifySubscribers()
-	}
+// needsRecording reports whether the state is the member's newest, and the cluster lacks its mark.
+func (m *markTracker) needsRecording() bool {
+	return m.viewedMark.Load() != nil && !m.isMarkRecorded(m.store.current.Load()) && m.listMissingMarks() == nil
 }
 
 // waitForRecordedMark returns nil once the cluster would reveal a rollback of the state.
-func (a *agent) waitForRecordedMark(ctx context.Context) error {
+func (m *markTracker) waitForRecordedMark(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	if a.waitUntil(ctx, func() bool { return a.view.Load() != nil && !a.isMarkUnrecorded(a.state.Load()) }) {
+	if m.store.waitUntil(ctx, func() bool { return m.isMarkRecorded(m.store.current.Load()) }) {
 		return nil
 	}
 	if cause := context.Cause(ctx); protocol.GetCode(cause) == protocol.CodeRevoked {

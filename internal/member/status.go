@@ -5,12 +5,9 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"net"
 	"os"
 	"slices"
-	"sync/atomic"
 	"syscall"
-	"time"
 
 	"sparsemerge/internal/format/protocol"
 )
@@ -88,10 +85,9 @@ func GetStatus(ctx context.Context, directory string) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	stopped := &agent{directory: directory} // The policy needs nothing else.
-	stopped.state.Store(current)
+	policy := &policyChecker{store: newRunStore(newStateStore(directory, current)), config: new(liveConfig)}
 	status = describeState(directory, loaded, current)
-	status.PolicyRefusal, _ = stopped.findRefusal(nil) // `member check` reports the error.
+	status.PolicyRefusal, _ = policy.findRefusal(nil) // `member check` reports the error.
 	return status, nil
 }
 
@@ -127,15 +123,15 @@ func describeState(directory string, loaded Config, current *state) Status {
 	return status
 }
 
-func (a *agent) getStatus() Status {
-	current, view := a.state.Load(), a.view.Load()
-	status := describeState(a.directory, a.config, current)
-	status.PolicyRefusal, _ = a.findRefusal(view) // watchPolicy reports the error.
-	status.AgentRunning, status.BytesSent, status.BytesReceived = true, a.bytesSent.Load(), a.bytesReceived.Load()
-	status.Readiness, status.Download, status.RequiredLinkMbit = a.getReadiness(), a.download.Load(), a.cluster.GetRequiredLink()
+func (a *runAgent) getStatus() Status {
+	current, view := a.store.getState(), a.store.view.Load()
+	status := describeState(a.store.directory, *a.config.Load(), current)
+	status.PolicyRefusal, _ = a.policy.findRefusal(view) // watchPolicy reports the error.
+	status.AgentRunning, status.BytesSent, status.BytesReceived = true, a.store.link.bytesSent.Load(), a.store.link.bytesReceived.Load()
+	status.Readiness, status.Download, status.RequiredLinkMbit = a.getReadiness(), a.downloads.progress.Load(), a.cluster.GetRequiredLink()
 	status.AbsenceReason = a.getAbsenceReason()
 	if task := current.Run.getOpenTask(); task != nil {
-		status.TrainingSecondsRemaining = a.getTrainingRemainder(task, view).Seconds()
+		status.TrainingSecondsRemaining = a.tasks.getTrainingRemainder(task, view).Seconds()
 		if view == nil { // Until a restarted agent learns otherwise, the trainer should go on with its task.
 			status.Round, status.RoundOpen = task.Descriptor.Round, true
 		}
@@ -145,56 +141,13 @@ func (a *agent) getStatus() Status {
 		if status.IsStandby = view.Member.IsStandby; view.Round != nil {
 			status.Round = view.Round.Round
 		}
-		next := a.describeTask(view, current, a.trainer.getProfile().Mode)
+		next := a.tasks.describeTask(view, current, a.store.trainer.getProfile().Mode)
 		status.TaskReady = next != nil && next.ID != status.TaskID && status.PolicyRefusal == nil
 	}
-	if last := a.lastError.Load(); last != nil {
+	if last := a.retries.lastError.Load(); last != nil {
 		status.LastError = last.message
 	}
 	return status
-}
-
-// getTrainingRemainder plans the task again if another process issued it.
-func (a *agent) getTrainingRemainder(task *issuedTask, view *timedView) time.Duration {
-	if view == nil {
-		return protocol.ConvertSeconds(task.Descriptor.TrainingSeconds)
-	}
-	if view.Round == nil || view.Round.Round != task.Descriptor.Round || !view.RoundOpen {
-		return 0
-	}
-	trainingEnd := a.trainingEnd.Load()
-	if trainingEnd == nil {
-		trainingEnd = new(time.Now().Add(a.planner.PlanTraining(view.View, time.Since(view.receiveTime))))
-		a.trainingEnd.CompareAndSwap(nil, trainingEnd)
-	}
-	return max(0, time.Until(*trainingEnd))
-}
-
-const dialTimeout = 30 * time.Second
-
-func (a *agent) dialCounted(ctx context.Context, network, address string) (net.Conn, error) {
-	connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	return &countedConnection{Conn: a.limiter.LimitConnection(connection), sent: &a.bytesSent, received: &a.bytesReceived}, nil
-}
-
-type countedConnection struct {
-	net.Conn
-	sent, received *atomic.Int64
-}
-
-func (c *countedConnection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
-	c.received.Add(int64(count))
-	return count, err
-}
-
-func (c *countedConnection) Write(buffer []byte) (int, error) {
-	count, err := c.Conn.Write(buffer)
-	c.sent.Add(int64(count))
-	return count, err
 }
 
 func isSameFile(firstPath, secondPath string) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"sparsemerge/internal/client/schedule"
@@ -82,44 +83,66 @@ func formatTaskID(run protocol.RunID, round uint32, sequence uint64) string {
 	return fmt.Sprintf("%s-%d-%d", run, round, sequence)
 }
 
+// taskIssuer gives the trainer of a run its tasks.
+type taskIssuer struct {
+	store          *runStore
+	marks          *markTracker
+	losses         *lossDetector
+	guard          *sendGuard
+	versions       *versionStore
+	coordinateMaps *coordinateMapStore
+	startPoints    *startPointSource
+	config         *liveConfig
+	planner        *schedule.Planner
+
+	// preparedTask is the task whose start point this process has written. transitionMutex guards it.
+	preparedTask *issuedTask
+	// versionFloor is the newest version that a task may have had, also before a restart or the loss of the disk.
+	versionFloor atomic.Pointer[runVersion]
+	// finishedTask is the last task of a finished run that this process has issued.
+	finishedTask atomic.Pointer[Task]
+	// trainingEnd is when the trainer should submit the delta of the task that this process issued last.
+	trainingEnd atomic.Pointer[time.Time]
+}
+
 // waitForTask returns a task whose id differs from previousID, or nil when ctx ends.
-func (a *agent) waitForTask(ctx context.Context, previousID string, mode TrainerMode) (task *Task, err error) {
-	a.trainer.beginTaskRequest(mode)
-	a.planner.AllowSmallerUpdates(mode != ModeLockstep) // A simulation must not depend on its machine.
-	a.changes.NotifySubscribers()
-	a.waitUntil(ctx, func() bool {
-		task, err = a.issueTask(previousID, mode)
+func (t *taskIssuer) waitForTask(ctx context.Context, previousID string, mode TrainerMode) (task *Task, err error) {
+	t.store.trainer.beginTaskRequest(mode)
+	t.planner.AllowSmallerUpdates(mode != ModeLockstep) // A simulation must not depend on its machine.
+	t.store.changes.NotifySubscribers()
+	t.store.waitUntil(ctx, func() bool {
+		task, err = t.issueTask(previousID, mode)
 		return task != nil || err != nil
 	})
-	a.trainer.endTaskRequest(task)
+	t.store.trainer.endTaskRequest(task)
 	return task, err
 }
 
 // isCurrent reports whether the state is the member's newest, with the map and a verified version at most lag behind view.
-func (a *agent) isCurrent(run *runState, view *timedView, lag uint32) bool {
-	held := a.verifiedVersion.Load()
-	return view.Run == run.ID && view.Member.ID == run.Member && held != nil && held == run.Version && a.coordinateMaps.isUsable(run) && a.describeLoss(view) == "" &&
-		(held.Manifest == view.Manifest || (held.Number < view.Version && held.Number+lag >= view.Version))
+func (t *taskIssuer) isCurrent(run *runState, view *timedView, lag uint32) bool {
+	local := t.versions.verified.Load()
+	return view.Run == run.ID && view.Member.ID == run.Member && local != nil && local == run.Version && t.coordinateMaps.isUsable(run) && t.losses.describeLoss(view) == "" &&
+		(local.Manifest == view.Manifest || (local.Number < view.Version && local.Number+lag >= view.Version))
 }
 
 // describeTask returns the task that view and current allow, without its start and schedule, or nil.
-func (a *agent) describeTask(view *timedView, current *state, mode TrainerMode) *Task {
+func (t *taskIssuer) describeTask(view *timedView, current *state, mode TrainerMode) *Task {
 	run, lag := &current.Run, uint32(0)
 	if mode == ModePipelined && view.Round != nil && schedule.IsPipelined(view.Round) {
 		lag = run.getTaskLagLimit(view.Round.Round)
 	}
-	if a.isOutsideWindow() || !a.isCurrent(run, view, lag) || !a.hasSpecification(run) || run.GetOutbox() != nil {
+	if t.config.isOutsideWindow() || !t.isCurrent(run, view, lag) || !t.store.hasSpecification(run) || run.GetOutbox() != nil {
 		return nil
 	}
 	task := &Task{
 		ID: fmt.Sprintf("%s-%d-finished", run.ID, view.Version), State: TaskFinished, Run: run.ID, Round: view.Version, Version: view.Version, Sequence: run.AcceptedSequence + 1,
-		RunTerms: a.getRunTerms(run, view), Weight: view.Member.Weight, CoordinateMapPath: a.coordinateMaps.getFile(run).path, IsPreview: run.Version.IsPreview,
+		RunTerms: t.store.getRunTerms(run, view), Weight: view.Member.Weight, CoordinateMapPath: t.coordinateMaps.getFile(run).path, IsPreview: run.Version.IsPreview,
 	}
-	if run.Version.IsPreview && a.needsExactVersion(view) {
+	if run.Version.IsPreview && t.store.needsExactVersion(view) {
 		return nil
 	}
 	if mode != ModePipelined {
-		task.StartPath = a.getPath(run, run.Version.getCheckpointKind(), uint64(view.Version))
+		task.StartPath = t.store.getPath(run, run.Version.getCheckpointKind(), uint64(view.Version))
 		if run.Version.getLogLength() > 0 || !isFilePresent(task.StartPath) { // synchronizeVersion is writing the checkpoint.
 			return nil
 		}
@@ -129,14 +152,14 @@ func (a *agent) describeTask(view *timedView, current *state, mode TrainerMode) 
 	}
 	if view.RunState != protocol.RunFinished {
 		// With at most one delta after the recorded mark, an old copy cannot overtake the original's generation.
-		if !isRoundAvailable(run, view) || run.StandbyRound == view.Round.Round || a.isMarkUnrecorded(current) {
+		if !isRoundAvailable(run, view) || run.StandbyRound == view.Round.Round || !t.marks.isMarkRecorded(current) {
 			return nil
 		}
 		task.ID, task.State, task.Round = formatTaskID(run.ID, view.Round.Round, task.Sequence), TaskTrain, view.Round.Round
 		if task.IsStandby = view.Member.IsStandby && run.Residual != nil; run.Version.Number+schedule.MaximumVersionLag < view.Version {
 			task.Version = run.Version.Number
 		}
-		if floor := a.taskFloor.Load(); floor != nil && floor.run == run.ID {
+		if floor := t.versionFloor.Load(); floor != nil && floor.run == run.ID {
 			if task.Version = max(task.Version, floor.version); task.Version > run.Version.Number+schedule.MaximumVersionLag {
 				return nil
 			}
@@ -153,7 +176,7 @@ type runVersion struct {
 // getTaskLagLimit returns how many versions a pipelined member may be behind to get the task of round. One that cannot
 // download every version gets a task for each that it does.
 func (r *runState) getTaskLagLimit(round uint32) uint32 {
-	if r.Task == nil || r.Task.Descriptor.Round == round || (r.Version != nil && r.Version.Number > r.Task.HeldVersion) {
+	if r.Task == nil || r.Task.Descriptor.Round == round || (r.Version != nil && r.Version.Number > r.Task.LocalVersion) {
 		return schedule.MaximumSlowLag
 	}
 	return schedule.MaximumVersionLag
@@ -174,51 +197,51 @@ func (r *runState) refuseCarriedChange(previousID string) error {
 // issueTask returns the task of the current round, or nil if the state is not ready for one or its id is previousID.
 //
 //nolint:nilnil // No task is a regular result.
-func (a *agent) issueTask(previousID string, mode TrainerMode) (*Task, error) {
-	a.transitionMutex.Lock()
-	defer a.transitionMutex.Unlock()
-	view, current := a.view.Load(), a.state.Load()
+func (t *taskIssuer) issueTask(previousID string, mode TrainerMode) (*Task, error) {
+	t.store.transitionMutex.Lock()
+	defer t.store.transitionMutex.Unlock()
+	view, current := t.store.view.Load(), t.store.getState()
 	if view == nil {
 		return nil, nil
 	}
-	if refusal, err := a.admitTrainer(view); refusal != nil || err != nil {
+	if refusal, err := t.guard.policy.admitTrainer(view); refusal != nil || err != nil {
 		return nil, cmp.Or(err, refusal.convertToError())
 	}
 	run := &current.Run
 	if run.GetOutbox() != nil && run.IsOutboxUnsent { // After an abandoned scan, only a discard request returns it.
-		return nil, a.convertAbandonedScan()
+		return nil, t.guard.barrier.convertAbandonedScan()
 	}
-	task := a.describeTask(view, current, mode)
+	task := t.describeTask(view, current, mode)
 	// A pipelined trainer that has submitted no delta for the round must learn of a discard, and then gets the task again.
 	if task == nil || (task.ID == previousID && (mode != ModePipelined || task.State == TaskFinished)) {
 		return nil, nil
 	}
 	if task.State == TaskFinished {
-		a.finishedTask.Store(task)
+		t.finishedTask.Store(task)
 		return task, nil
 	}
-	if err := readPrivacyStatus(a.directory, current).checkCompleteness(); err != nil {
+	if err := readPrivacyStatus(t.store.directory, current).checkCompleteness(); err != nil {
 		return nil, err
 	}
-	if err := a.convertAbandonedScan(); err != nil {
+	if err := t.guard.barrier.convertAbandonedScan(); err != nil {
 		return nil, err
 	}
-	if err := a.applyRestrictions(); err != nil || a.isMarkUnrecorded(a.state.Load()) {
+	if err := t.guard.applyRestrictions(); err != nil || !t.marks.isMarkRecorded(t.store.getState()) {
 		return nil, err
 	}
-	if err := a.state.Load().Run.refuseCarriedChange(previousID); err != nil && mode == ModePipelined {
+	if err := t.store.getState().Run.refuseCarriedChange(previousID); err != nil && mode == ModePipelined {
 		return nil, err
 	}
 	if task.ID == previousID {
 		return nil, nil
 	}
-	if err := a.prepareTask(view, task); err != nil {
+	if err := t.prepareTask(view, task); err != nil {
 		return nil, fmt.Errorf("prepare the task of round %d: %w", task.Round, err)
 	}
-	a.taskFloor.Store(&runVersion{task.Run, task.Version})
-	task.ResultPath = a.getPath(run, kindDelta, task.Sequence)
-	trainingTime := a.planner.PlanTraining(view.View, time.Since(view.receiveTime))
-	a.trainingEnd.Store(new(time.Now().Add(trainingTime)))
+	t.versionFloor.Store(&runVersion{task.Run, task.Version})
+	task.ResultPath = t.store.getPath(run, kindDelta, task.Sequence)
+	trainingTime := t.planner.PlanTraining(view.View, time.Since(view.receiveTime))
+	t.trainingEnd.Store(new(time.Now().Add(trainingTime)))
 	task.TrainingSeconds, task.LocalSteps, task.LearningRate = trainingTime.Seconds(), view.Round.LocalSteps, view.Round.Plan.LearningRate
 	task.LocalDivergence, task.RoundChange = view.Round.Plan.LocalDivergence, view.Round.Plan.RoundChange
 	task.NoiseTokens, task.Gain = view.Round.Plan.NoiseTokens, view.Round.Plan.Gain*view.Round.Plan.Anneal
@@ -236,24 +259,53 @@ func isRoundAvailable(run *runState, view *timedView) bool {
 
 // prepareTask records the task, so that its delta can be accepted after a restart without the cluster. If the task has
 // files, it writes the start point once per process. The caller holds transitionMutex.
-func (a *agent) prepareTask(view *timedView, task *Task) error {
-	next := *a.state.Load()
+func (t *taskIssuer) prepareTask(view *timedView, task *Task) error {
+	next := *t.store.getState()
 	if issued := next.Run.getOpenTask(); issued == nil || issued.Descriptor.Round != task.Round {
 		next.Run.Task = &issuedTask{Sequence: task.Sequence, Descriptor: *view.Round, Weight: view.Member.Weight, IssueTime: time.Now()}
-		next.Run.Task.HeldVersion, next.Run.Task.IsStandby = next.Run.Version.Number, task.IsStandby
-		if err := a.commitState("task", next); err != nil {
+		next.Run.Task.LocalVersion, next.Run.Task.IsStandby = next.Run.Version.Number, task.IsStandby
+		if err := t.store.commitState("task", next); err != nil {
 			return err
 		}
 	}
 	if task.StartPath == "" || !next.Run.hasStepAhead() {
 		return nil
 	}
-	if task.StartPath = a.getPath(&next.Run, kindStart, uint64(task.Round)); a.preparedTask == next.Run.Task && isFilePresent(task.StartPath) {
+	if task.StartPath = t.store.getPath(&next.Run, kindStart, uint64(task.Round)); t.preparedTask == next.Run.Task && isFilePresent(task.StartPath) {
 		return nil
 	}
-	err := a.writeStartFile(task.Version, task.Round)
+	err := t.startPoints.writeStartFile(task.Version, task.Round)
 	if err == nil {
-		a.preparedTask = next.Run.Task
+		t.preparedTask = next.Run.Task
 	}
 	return err
+}
+
+// getTrainingRemainder plans the task again if another process issued it.
+func (t *taskIssuer) getTrainingRemainder(task *issuedTask, view *timedView) time.Duration {
+	if view == nil {
+		return protocol.ConvertSeconds(task.Descriptor.TrainingSeconds)
+	}
+	if view.Round == nil || view.Round.Round != task.Descriptor.Round || !view.RoundOpen {
+		return 0
+	}
+	trainingEnd := t.trainingEnd.Load()
+	if trainingEnd == nil {
+		trainingEnd = new(time.Now().Add(t.planner.PlanTraining(view.View, time.Since(view.receiveTime))))
+		t.trainingEnd.CompareAndSwap(nil, trainingEnd)
+	}
+	return max(0, time.Until(*trainingEnd))
+}
+
+// describeRun returns nil until the agent has the specification of a current run other than previousID, and its status
+// shows any loss.
+func (t *taskIssuer) describeRun(previousID string) (*RunDescription, error) {
+	t.store.transitionMutex.Lock()
+	defer t.store.transitionMutex.Unlock()
+	view, run := t.store.view.Load(), &t.store.getState().Run
+	if view == nil || view.Run != run.ID || run.ID.String() == previousID || !t.store.hasSpecification(run) || t.losses.describeLoss(view) != "" {
+		return nil, nil //nolint:nilnil // No run is a regular result.
+	}
+	refusal, err := t.guard.policy.admitTrainer(view)
+	return &RunDescription{Run: run.ID, RunState: view.RunState, PolicyRefusal: refusal, RunTerms: t.store.getRunTerms(run, view)}, err
 }

@@ -40,8 +40,8 @@ func allocateVector(length int) []float32 {
 }
 
 // retainVector returns nil if values are a checkpoint and the trainer reads files, so that the idle agent holds no vector.
-func (a *agent) retainVector(values []float32, logLength int) *sharedVector {
-	if logLength == 0 && a.trainer.readsFiles.Load() {
+func (s *runStore) retainVector(values []float32, logLength int) *sharedVector {
+	if logLength == 0 && s.trainer.readsFiles.Load() {
 		return nil
 	}
 	return newSharedVector(values)
@@ -97,10 +97,10 @@ func isFilePresent(path string) bool {
 }
 
 // isLogTooLarge reports whether the length files of kind after the checkpoint have reached maximumLogBytes.
-func (a *agent) isLogTooLarge(run *runState, kind fileKind, checkpointNumber uint64, length int) bool {
+func (s *runStore) isLogTooLarge(run *runState, kind fileKind, checkpointNumber uint64, length int) bool {
 	var size int64
 	for index := range uint64(length) {
-		if info, err := os.Stat(a.getPath(run, kind, checkpointNumber+1+index)); err == nil { // An empty round has no file.
+		if info, err := os.Stat(s.getPath(run, kind, checkpointNumber+1+index)); err == nil { // An empty round has no file.
 			size += info.Size()
 		}
 	}

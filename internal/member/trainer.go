@@ -81,7 +81,7 @@ type Vector struct {
 	Values    []float32
 }
 
-// GetVector waits up to 20 seconds for minimumVersion. It returns the held version or its start point, or no values.
+// GetVector waits up to 20 seconds for minimumVersion. It returns the local version or its start point, or no values.
 func (c *TrainerClient) GetVector(ctx context.Context, run protocol.RunID, minimumVersion uint32, hasStepAhead bool) (vector Vector, err error) {
 	route := routeVersion
 	if hasStepAhead {

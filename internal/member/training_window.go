@@ -76,8 +76,3 @@ func (w TrainingWindow) containsTime(now time.Time) bool {
 	}
 	return false
 }
-
-// isOutsideWindows is false without windows.
-func isOutsideWindows(windows []TrainingWindow, now time.Time) bool {
-	return len(windows) > 0 && !slices.ContainsFunc(windows, func(window TrainingWindow) bool { return window.containsTime(now) })
-}

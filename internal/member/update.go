@@ -47,7 +47,7 @@ type updateRequest struct {
 
 // changeResidual applies change to the residual and stores the result in run, which the caller commits. With a request,
 // it fills the outbox while the disk is written.
-func (a *agent) changeResidual(run *runState, residual *sharedVector, change residualChange, request *updateRequest) error {
+func (r *residualStore) changeResidual(run *runState, residual *sharedVector, change residualChange, request *updateRequest) error {
 	var group errgroup.Group
 	values := residual.values
 	if change.update != nil || change.delta != nil {
@@ -56,21 +56,21 @@ func (a *agent) changeResidual(run *runState, residual *sharedVector, change res
 			return err
 		}
 		group.Go(func() (err error) {
-			run.Residual, err = a.storeResidual(run, &change, values)
+			run.Residual, err = r.storeResidual(run, &change, values)
 			return err
 		})
 	}
 	if request == nil {
 		return group.Wait()
 	}
-	update, err := a.createUpdate(run, values, request)
+	update, err := r.createUpdate(run, values, request)
 	if err := errors.Join(err, group.Wait()); err != nil {
 		return err
 	}
 	return run.FillOutbox(update)
 }
 
-func (a *agent) createUpdate(run *runState, residual []float32, request *updateRequest) (outbox.Update, error) {
+func (r *residualStore) createUpdate(run *runState, residual []float32, request *updateRequest) (outbox.Update, error) {
 	descriptor, weight := request.descriptor, request.weight
 	partitioning, err := codec.NewPartitioning(run.ParameterCount)
 	if err != nil {
@@ -78,7 +78,7 @@ func (a *agent) createUpdate(run *runState, residual []float32, request *updateR
 	}
 	random := rand.New(rand.NewPCG(uint64(run.Member), uint64(descriptor.Round)))
 	plan := descriptor.Plan
-	plan.ByteLimit = a.planner.PlanByteLimit(descriptor)
+	plan.ByteLimit = r.planner.PlanByteLimit(descriptor)
 	built, err := sparsify.BuildUpdate(partitioning, residual, plan, weight, random)
 	if err != nil {
 		return outbox.Update{}, fmt.Errorf("build the update of round %d: %w", descriptor.Round, err)
@@ -88,9 +88,9 @@ func (a *agent) createUpdate(run *runState, residual []float32, request *updateR
 	}
 	header.Magnitude, header.Norm = built.EstimateFullStatistics(descriptor.Plan, cmp.Or(run.DataWeight, 1))
 	if descriptor.RoundSeconds > 0 {
-		header.StepSeconds = a.stepSeconds
+		header.StepSeconds = r.stepSeconds
 	}
-	content, err := protocol.SignUpdate(a.key, header, built.Payload)
+	content, err := protocol.SignUpdate(r.key, header, built.Payload)
 	return outbox.Update{
 		Round: descriptor.Round, Digest: digest.ComputeSHA256(content), LevelValue: sparsify.GetLevelValue(descriptor.Plan, weight),
 		Terms: descriptor.GetTerms(), Content: content,

@@ -16,61 +16,61 @@ import (
 )
 
 // needsExactVersion reports whether a preview does not suffice: the run has finished, or the trainer evaluates versions only.
-func (a *agent) needsExactVersion(view *timedView) bool {
-	return view.RunState == protocol.RunFinished || a.trainer.getProfile().NeedsVersions
+func (s *runStore) needsExactVersion(view *timedView) bool {
+	return view.RunState == protocol.RunFinished || s.trainer.getProfile().NeedsVersions
 }
 
-// synchronizeVersion advances the held version or preview towards the view's. Its commit causes the next call.
-func (a *agent) synchronizeVersion(ctx context.Context, source model.PreviewSource, view *timedView) error {
-	run, isExact := &a.state.Load().Run, a.needsExactVersion(view)
-	held := run.Version
-	if held != nil && held.Number == view.Version && held == a.verifiedVersion.Load() && (!isExact || !held.IsPreview) && !a.isCheckpointDue(run, held) {
+// synchronizeVersion advances the local version or preview towards the view's. Its commit causes the next call.
+func (d *downloader) synchronizeVersion(ctx context.Context, source model.PreviewSource, view *timedView) error {
+	run, isExact := &d.store.getState().Run, d.store.needsExactVersion(view)
+	local := run.Version
+	if local != nil && local.Number == view.Version && local == d.versions.verified.Load() && (!isExact || !local.IsPreview) && !d.versions.isCheckpointDue(run, local) {
 		return nil
 	}
-	defer a.download.Store(nil)
-	startTime, startBytes := time.Now(), a.bytesReceived.Load()
-	change, err := downloadChange(ctx, source, held, view, isExact)
+	defer d.progress.Store(nil)
+	startTime, startBytes := time.Now(), d.store.link.bytesReceived.Load()
+	change, err := downloadChange(ctx, source, local, view, isExact)
 	if err != nil {
 		return fmt.Errorf("download version %d: %w", view.Version, err)
 	}
 	transferTime := time.Since(startTime)
-	next, err := a.advanceVersion(ctx, source, change, view, isExact)
+	next, err := d.advanceVersion(ctx, source, change, view, isExact)
 	if err != nil {
-		a.verifiedVersion.Store(nil) // Its vector was taken.
+		d.versions.verified.Store(nil) // Its vector was taken.
 		return fmt.Errorf("download version %d: %w", view.Version, err)
 	}
-	receivedBytes, message := a.bytesReceived.Load()-startBytes, "version verified"
+	receivedBytes, message := d.store.link.bytesReceived.Load()-startBytes, "version verified"
 	if next.IsPreview {
 		message = "preview verified"
 	}
-	a.logger.Info(message, "version", next.Number, "bytes", receivedBytes, "seconds", time.Since(startTime).Seconds())
+	d.logger.Info(message, "version", next.Number, "bytes", receivedBytes, "seconds", time.Since(startTime).Seconds())
 	if change == nil {
 		transferTime = time.Since(startTime)
 	}
-	a.recordDownload(receivedBytes, transferTime)
+	d.recordDownload(receivedBytes, transferTime)
 	return nil
 }
 
-// versionChange is a delta or a difference that applies to the held values. content is nil for an empty round.
+// versionChange is a delta or a difference that applies to the local values. content is nil for an empty round.
 type versionChange struct {
 	model.Step
 	isPreview bool
 	content   []byte
 }
 
-// downloadChange returns nil if held needs no change, or if none is the cheapest way on. It leaves held available to the trainer.
-func downloadChange(ctx context.Context, source model.PreviewSource, held *heldVersion, view *timedView, isExact bool) (change *versionChange, err error) {
-	if held == nil || held.Number >= view.Version {
+// downloadChange returns nil if local needs no change, or if none is the cheapest way on. It leaves local available to the trainer.
+func downloadChange(ctx context.Context, source model.PreviewSource, local *localVersion, view *timedView, isExact bool) (change *versionChange, err error) {
+	if local == nil || local.Number >= view.Version {
 		return change, nil
 	}
 	if !isExact {
-		change, err = findDifference(ctx, source, held, view)
+		change, err = findDifference(ctx, source, local, view)
 	}
-	if (isExact || isUnavailable(err)) && !held.IsPreview {
-		change, err = findDelta(ctx, source, held, view)
+	if (isExact || isUnavailable(err)) && !local.IsPreview {
+		change, err = findDelta(ctx, source, local, view)
 	}
 	if change != nil && err == nil {
-		if err = checkManifest(change.Manifest, change.ManifestDigest, held, view); err == nil && change.Blob.Size > 0 {
+		if err = checkManifest(change.Manifest, change.ManifestDigest, local, view); err == nil && change.Blob.Size > 0 {
 			change.content, err = readChange(ctx, source, change)
 		}
 	}
@@ -85,22 +85,22 @@ func isUnavailable(err error) bool {
 	return protocol.GetCode(err) == protocol.CodeGone || errors.Is(err, client.ErrUnknownRoute)
 }
 
-func findDifference(ctx context.Context, source model.PreviewSource, held *heldVersion, view *timedView) (*versionChange, error) {
-	step, err := model.FindPreviewStep(ctx, source, view.Run, &held.Number, view.Version)
+func findDifference(ctx context.Context, source model.PreviewSource, local *localVersion, view *timedView) (*versionChange, error) {
+	step, err := model.FindPreviewStep(ctx, source, view.Run, &local.Number, view.Version)
 	if err != nil || step.IsKeyframe {
 		return nil, err
 	}
 	return &versionChange{Step: step, isPreview: true}, nil
 }
 
-func findDelta(ctx context.Context, source model.Source, held *heldVersion, view *timedView) (*versionChange, error) {
-	if held.Number+model.ShortLag < view.Version {
-		if plan, err := source.GetPlan(ctx, view.Run, view.Version, &held.Number); err != nil || plan.Checkpoint.Size > 0 {
+func findDelta(ctx context.Context, source model.Source, local *localVersion, view *timedView) (*versionChange, error) {
+	if local.Number+model.ShortLag < view.Version {
+		if plan, err := source.GetPlan(ctx, view.Run, view.Version, &local.Number); err != nil || plan.Checkpoint.Size > 0 {
 			return nil, err
 		}
 	}
-	manifest, manifestDigest, err := source.GetManifest(ctx, view.Run, held.Number+1)
-	step := protocol.PreviewStep{From: held.Number, Version: manifest.Version, Blob: manifest.Delta}
+	manifest, manifestDigest, err := source.GetManifest(ctx, view.Run, local.Number+1)
+	step := protocol.PreviewStep{From: local.Number, Version: manifest.Version, Blob: manifest.Delta}
 	return &versionChange{Step: model.Step{PreviewStep: step, Manifest: manifest, ManifestDigest: manifestDigest}}, err
 }
 
@@ -120,16 +120,16 @@ func readChange(ctx context.Context, source model.PreviewSource, change *version
 	return content.Bytes(), err
 }
 
-// advanceVersion stores the result of change or, if that is nil, of a download that replaces the held values.
-func (a *agent) advanceVersion(ctx context.Context, source model.PreviewSource, change *versionChange, view *timedView, isExact bool) (*heldVersion, error) {
-	run := &a.state.Load().Run
+// advanceVersion stores the result of change or, if that is nil, of a download that replaces the local values.
+func (d *downloader) advanceVersion(ctx context.Context, source model.PreviewSource, change *versionChange, view *timedView, isExact bool) (*localVersion, error) {
+	run := &d.store.getState().Run
 	partitioning, err := codec.NewPartitioning(run.ParameterCount)
 	if err != nil {
 		return nil, err
 	}
 	weights := &model.Model{Run: run.ID, Partitioning: partitioning}
-	if err := a.takeHeldVersion(run, weights); err != nil {
-		a.logger.Warn("the stored version is unusable and is downloaded again", "error", err)
+	if err := d.versions.takeLocalVersion(run, weights); err != nil {
+		d.logger.Warn("the stored version is unusable and is downloaded again", "error", err)
 	}
 	next, logEntry := run.Version, []byte(nil)
 	switch {
@@ -141,23 +141,23 @@ func (a *agent) advanceVersion(ctx context.Context, source model.PreviewSource, 
 		}
 		next, logEntry = next.appendChange(change, weights.Weights)
 	case !weights.Valid || weights.Version != view.Version || (isExact && weights.IsPreview):
-		next, err = a.downloadVersion(ctx, source, weights, view, isExact)
+		next, err = d.downloadVersion(ctx, source, weights, view, isExact)
 	}
 	if err != nil {
 		return nil, err
 	}
-	// A plan can lead past view. The held version must not be ahead of the view, which would look like a rollback of the cluster.
-	if !a.waitUntil(ctx, func() bool { view = a.view.Load(); return view.Run != run.ID || view.Version >= next.Number }) {
+	// A plan can lead past view. The local version must not be ahead of the view, which would look like a rollback of the cluster.
+	if !d.store.waitUntil(ctx, func() bool { view = d.store.view.Load(); return view.Run != run.ID || view.Version >= next.Number }) {
 		return nil, ctx.Err()
 	}
-	return next, a.storeVersion(run, *next, weights.Values, logEntry)
+	return next, d.versions.storeVersion(run, *next, weights.Values, logEntry)
 }
 
-// downloadVersion replaces weights with a preview or a version that is no older than the held one.
-func (a *agent) downloadVersion(ctx context.Context, source model.PreviewSource, weights *model.Model, view *timedView, isExact bool) (_ *heldVersion, err error) {
-	held, minimumVersion := a.state.Load().Run.Version, uint32(0)
-	if held != nil {
-		minimumVersion = min(held.Number+1, view.Version)
+// downloadVersion replaces weights with a preview or a version that is no older than the local one.
+func (d *downloader) downloadVersion(ctx context.Context, source model.PreviewSource, weights *model.Model, view *timedView, isExact bool) (_ *localVersion, err error) {
+	local, minimumVersion := d.store.getState().Run.Version, uint32(0)
+	if local != nil {
+		minimumVersion = min(local.Number+1, view.Version)
 	}
 	if !isExact {
 		err = weights.SynchronizePreview(ctx, source, minimumVersion, view.Version)
@@ -172,20 +172,20 @@ func (a *agent) downloadVersion(ctx context.Context, source model.PreviewSource,
 	if err != nil {
 		return nil, err
 	}
-	next := &heldVersion{Number: manifest.Version, Manifest: manifestDigest, Weights: weights.Weights, IsPreview: weights.IsPreview}
-	return next, checkManifest(manifest, manifestDigest, held, view)
+	next := &localVersion{Number: manifest.Version, Manifest: manifestDigest, Weights: weights.Weights, IsPreview: weights.IsPreview}
+	return next, checkManifest(manifest, manifestDigest, local, view)
 }
 
-// checkManifest refuses a manifest that contradicts the view or the held version, if there is one.
-func checkManifest(manifest protocol.Manifest, manifestDigest digest.Digest, held *heldVersion, view *timedView) error {
+// checkManifest refuses a manifest that contradicts the view or the local version, if there is one.
+func checkManifest(manifest protocol.Manifest, manifestDigest digest.Digest, local *localVersion, view *timedView) error {
 	switch {
 	case manifest.Run == view.Run && manifest.Version == view.Version && manifestDigest != view.Manifest:
 		return fmt.Errorf("manifest has digest %s, but the view names %s", manifestDigest, view.Manifest)
-	case held == nil:
+	case local == nil:
 		return nil
-	case manifest.Version <= held.Number && manifestDigest != held.Manifest, manifest.Version == held.Number+1 && manifest.Previous != held.Manifest:
+	case manifest.Version <= local.Number && manifestDigest != local.Manifest, manifest.Version == local.Number+1 && manifest.Previous != local.Manifest:
 		return fmt.Errorf("manifest follows %s as version %d, but this member has verified version %d with manifest %s",
-			manifest.Previous, manifest.Version, held.Number, held.Manifest)
+			manifest.Previous, manifest.Version, local.Number, local.Manifest)
 	}
 	return nil
 }

@@ -5,16 +5,13 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"log/slog"
 	"math"
 	"math/rand/v2"
 	"os"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"sparsemerge/internal/client"
 	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
@@ -44,7 +41,7 @@ func (s *memorySource) OpenDelta(context.Context, protocol.Manifest) (io.ReadClo
 
 // versionFixture is an agent without a cluster that holds a version 0 of zeros.
 type versionFixture struct {
-	agent        *agent
+	agent        *runAgent
 	source       *memorySource
 	partitioning *codec.Partitioning
 	values       []float32
@@ -52,7 +49,6 @@ type versionFixture struct {
 
 // newVersionFixture returns a fixture whose deltas have the 3 bits per parameter of a full round.
 func newVersionFixture(t testing.TB, parameterCount int) *versionFixture {
-	directory := t.TempDir()
 	partitioning, err := codec.NewPartitioning(parameterCount)
 	require.NoError(t, err)
 	random, sums := rand.New(rand.NewPCG(1, 1)), make([]int32, parameterCount)
@@ -60,21 +56,19 @@ func newVersionFixture(t testing.TB, parameterCount int) *versionFixture {
 		sums[index] = int32(math.Round(1.8 * random.NormFloat64()))
 	}
 	fixture := &versionFixture{
-		agent:  &agent{directory: directory, tensorDirectory: directory, logger: slog.New(slog.DiscardHandler), onStep: func(string) {}},
 		source: new(memorySource), partitioning: partitioning, values: make([]float32, parameterCount),
 	}
 	fixture.source.delta, err = codec.EncodeDelta(partitioning, sums)
 	require.NoError(t, err)
 	fixture.source.manifest = protocol.Manifest{Plan: recipe.Plan{Step: 1}, Scale: 1, Updates: []protocol.SavedUpdate{{Weight: 1000}}}
 	fixture.source.manifest.Delta.Size = int64(len(fixture.source.delta))
-	held := &heldVersion{Manifest: getManifestDigest(0), Weights: weights.ComputeDigest(partitioning, fixture.values)}
-	initial := state{Run: runState{ID: protocol.NewRunID(), ParameterCount: parameterCount, Version: held}}
+	local := &localVersion{Manifest: getManifestDigest(0), Weights: weights.ComputeDigest(partitioning, fixture.values)}
+	initial := state{Run: runState{ID: protocol.NewRunID(), ParameterCount: parameterCount, Version: local}}
 	fixture.source.manifest.Run = initial.Run.ID
-	require.NoError(t, createDatabase(directory, initial))
-	require.NoError(t, os.WriteFile(fixture.agent.getPath(&initial.Run, kindVersion, 0), weights.ViewBytes(fixture.values), 0o600))
-	fixture.agent.collectionTimer, fixture.agent.cluster = time.NewTimer(collectionDelay), client.NewClient(client.Config{})
-	fixture.agent.state.Store(&initial)
-	fixture.agent.verifiedVersion.Store(held)
+	fixture.agent = newTestAgent(t, &initial, nil)
+	require.NoError(t, createDatabase(fixture.agent.store.directory, initial))
+	require.NoError(t, os.WriteFile(fixture.agent.store.getPath(&initial.Run, kindVersion, 0), weights.ViewBytes(fixture.values), 0o600))
+	fixture.agent.tasks.versions.verified.Store(local)
 	return fixture
 }
 
@@ -86,14 +80,14 @@ func (f *versionFixture) publishVersion(t testing.TB) *timedView {
 	manifest.Weights, err = weights.ApplyDelta(f.partitioning, f.values, f.values, bytes.NewReader(f.source.delta), manifest.GetFactor())
 	require.NoError(t, err)
 	view := new(timedView)
-	view.Run, view.Version, view.Manifest = f.agent.state.Load().Run.ID, manifest.Version, getManifestDigest(manifest.Version)
-	f.agent.view.Store(view)
+	view.Run, view.Version, view.Manifest = f.agent.store.getState().Run.ID, manifest.Version, getManifestDigest(manifest.Version)
+	f.agent.store.view.Store(view)
 	return view
 }
 
 func TestVersionIsHeldOnlyIfItsChainAndWeightsVerify(t *testing.T) {
 	fixture := newVersionFixture(t, 100_000)
-	fixture.agent.trainer.readsFiles.Store(true)
+	fixture.agent.store.trainer.readsFiles.Store(true)
 	view := fixture.publishVersion(t)
 	original := fixture.source.manifest
 	for expectedError, alter := range map[string]func(*protocol.Manifest){
@@ -101,18 +95,18 @@ func TestVersionIsHeldOnlyIfItsChainAndWeightsVerify(t *testing.T) {
 		"but its manifest states": func(manifest *protocol.Manifest) { manifest.Scale /= 2 },
 	} {
 		alter(&fixture.source.manifest)
-		require.ErrorContains(t, fixture.agent.synchronizeVersion(t.Context(), fixture.source, view), expectedError)
-		require.Zero(t, fixture.agent.state.Load().Run.Version.Number)
+		require.ErrorContains(t, fixture.agent.downloads.synchronizeVersion(t.Context(), fixture.source, view), expectedError)
+		require.Zero(t, fixture.agent.store.getState().Run.Version.Number)
 		fixture.source.manifest = original
 	}
 	otherView := *view
 	otherView.Manifest[0]++
-	require.ErrorContains(t, fixture.agent.synchronizeVersion(t.Context(), fixture.source, &otherView), "but the view names")
-	require.NoError(t, fixture.agent.synchronizeVersion(t.Context(), fixture.source, view))
-	stored, err := readState(fixture.agent.directory)
+	require.ErrorContains(t, fixture.agent.downloads.synchronizeVersion(t.Context(), fixture.source, &otherView), "but the view names")
+	require.NoError(t, fixture.agent.downloads.synchronizeVersion(t.Context(), fixture.source, view))
+	stored, err := readState(fixture.agent.store.directory)
 	require.NoError(t, err)
-	require.Equal(t, &heldVersion{Number: 1, Manifest: view.Manifest, Weights: original.Weights}, stored.Run.Version)
-	content, err := os.ReadFile(fixture.agent.getPath(&stored.Run, kindVersion, 1))
+	require.Equal(t, &localVersion{Number: 1, Manifest: view.Manifest, Weights: original.Weights}, stored.Run.Version)
+	content, err := os.ReadFile(fixture.agent.store.getPath(&stored.Run, kindVersion, 1))
 	require.NoError(t, err)
 	require.Equal(t, weights.ViewBytes(fixture.values), content)
 }
@@ -126,7 +120,7 @@ func BenchmarkSynchronizeVersion(b *testing.B) {
 				b.StopTimer()
 				view := fixture.publishVersion(b)
 				b.StartTimer()
-				require.NoError(b, fixture.agent.synchronizeVersion(b.Context(), fixture.source, view))
+				require.NoError(b, fixture.agent.downloads.synchronizeVersion(b.Context(), fixture.source, view))
 			}
 		})
 	}

@@ -28,9 +28,7 @@ def test_ledger_stays_valid_after_a_conversion_of_its_line_endings(consortium, c
     ledger = Ledger(Budget(3.0, 1e-7), "member", runs={"a": RunEntry(dict(enumerate([0.0, 1e-5, 1e-4, 1e15, 1e16])))})
     ledger.write_file(directory)
     path = directory / FILE_NAME
-    path.write_bytes(path.read_bytes().replace(b"
-", b"
-"))
+    path.write_bytes(path.read_bytes().replace(b"\n", b"\r\n"))
     assert Ledger.read_file(directory) == ledger
     run_preflight(directory)
     assert "privacy: " not in caplog.text

@@ -7,8 +7,11 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/client/schedule"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member/outbox"
 	"sparsemerge/internal/platform/wait"
@@ -37,78 +40,91 @@ func isSignedWith(update *outbox.Update, key ed25519.PrivateKey) bool {
 	return err == nil && bytes.Equal(header.PublicKey[:], key[ed25519.SeedSize:])
 }
 
+// uploader sends the outbox of a run, and records its outcome.
+type uploader struct {
+	store       *runStore
+	marks       *markTracker
+	guard       *sendGuard
+	losses      *lossDetector
+	cluster     *client.Client
+	key         ed25519.PrivateKey
+	planner     *schedule.Planner
+	updateTimer *time.Timer
+	logger      *slog.Logger
+}
+
 // selectUpload returns the due update if the marks allow its upload, or nil. The caller checks isSendingBlocked.
-func (a *agent) selectUpload(view *timedView) *outbox.Update {
-	current := a.state.Load()
+func (u *uploader) selectUpload(view *timedView) *outbox.Update {
+	current := u.store.getState()
 	// A private update leaves only once no restore can hide its ledger entry. An old copy's may have been withheld since.
-	if (current.PrivacySequence > 0 && a.isMarkUnrecorded(current)) || a.listMissingMarks() != nil {
+	if (current.PrivacySequence > 0 && !u.marks.isMarkRecorded(current)) || u.marks.listMissingMarks() != nil {
 		return nil
 	}
-	return current.Run.getDueUpdate(view.View.View, a.key)
+	return current.Run.getDueUpdate(view.View.View, u.key)
 }
 
 // uploadOutbox sends the outbox at once. The replica answers once the update is saved or stale.
-func (a *agent) uploadOutbox(ctx context.Context, view *timedView) error {
-	update := a.selectUpload(view)
+func (u *uploader) uploadOutbox(ctx context.Context, view *timedView) error {
+	update := u.selectUpload(view)
 	if update == nil {
 		return nil
 	}
-	uploadContext, cancel := a.guardTransfer(ctx)
+	uploadContext, cancel := u.guard.guardTransfer(ctx)
 	defer cancel(nil)
-	if a.isSendingBlocked() {
-		a.updateTimer.Reset(holdRetryInterval)
-		return a.returnUnsentOutbox(update)
+	if u.guard.isSendingBlocked() {
+		u.updateTimer.Reset(blockedRetryInterval)
+		return u.returnUnsentOutbox(update)
 	}
 	go func() {
 		defer cancel(nil)
-		a.waitForPublication(uploadContext, view.Run, update.Round)
+		u.waitForPublication(uploadContext, view.Run, update.Round)
 	}()
 
 	startTime := time.Now()
-	a.onStep("upload.before_send")
+	u.store.onStep("upload.before_send")
 	gatedContext := withUploadGate(uploadContext, func() error {
-		err := a.releaseOutbox(uploadContext, update)
+		err := u.releaseOutbox(uploadContext, update)
 		if err != nil { // Another coordinator is no remedy.
 			cancel(err)
 		}
 		return err
 	})
-	result, err := a.cluster.SubmitTimedUpdate(gatedContext, view.Run, update.Content)
+	result, err := u.cluster.SubmitTimedUpdate(gatedContext, view.Run, update.Content)
 	if cause := context.Cause(uploadContext); err != nil && errors.Is(cause, errReleaseNotStored) {
 		return cause
 	}
 	if err != nil && uploadContext.Err() != nil {
 		if errors.Is(context.Cause(uploadContext), errSendingBlocked) {
-			a.updateTimer.Reset(holdRetryInterval)
+			u.updateTimer.Reset(blockedRetryInterval)
 		} else if view.Round != nil {
-			a.planner.RecordInterruptedUpload(view.View, time.Since(startTime))
+			u.planner.RecordInterruptedUpload(view.View, time.Since(startTime))
 		}
 		return ctx.Err()
 	}
 	if err != nil {
 		return fmt.Errorf("upload the update of round %d: %w", update.Round, err)
 	}
-	a.onStep("upload.after_receipt")
+	u.store.onStep("upload.after_receipt")
 	if view.Round != nil {
-		a.planner.RecordCommit(time.Since(startTime) - result.TransferTime)
-		a.planner.RecordUpload(view.View, result.TransferTime)
+		u.planner.RecordCommit(time.Since(startTime) - result.TransferTime)
+		u.planner.RecordUpload(view.View, result.TransferTime)
 	}
 	receipt := result.Receipt
 	if receipt.Outcome != protocol.OutcomeSaved && receipt.Outcome != protocol.OutcomeStale {
 		return fmt.Errorf("the receipt of round %d has the unknown outcome %q", update.Round, receipt.Outcome)
 	}
-	return a.recordOutcome(update, receipt.Outcome == protocol.OutcomeSaved, &result.Signed)
+	return u.recordOutcome(update, receipt.Outcome == protocol.OutcomeSaved, &result.Signed)
 }
 
 // releaseOutbox returns nil if an upload may send the last byte of outbox, from which on the cluster may save it.
-func (a *agent) releaseOutbox(ctx context.Context, update *outbox.Update) error {
-	a.transitionMutex.Lock()
-	defer a.transitionMutex.Unlock()
-	previous := *a.state.Load()
+func (u *uploader) releaseOutbox(ctx context.Context, update *outbox.Update) error {
+	u.store.transitionMutex.Lock()
+	defer u.store.transitionMutex.Unlock()
+	previous := *u.store.getState()
 	if ctx.Err() != nil || previous.Run.Update != update {
 		return context.Canceled
 	}
-	if a.isSendingBlocked() {
+	if u.guard.isSendingBlocked() {
 		return errSendingBlocked
 	}
 	if !previous.Run.IsOutboxUnsent {
@@ -116,31 +132,31 @@ func (a *agent) releaseOutbox(ctx context.Context, update *outbox.Update) error 
 	}
 	next := previous
 	next.Run.ReleaseOutbox()
-	if err := a.commitState("release", next); err != nil {
+	if err := u.store.commitState("release", next); err != nil {
 		return fmt.Errorf("%w: %w", errReleaseNotStored, err)
 	}
-	if ctx.Err() != nil || a.isSendingBlocked() { // It began during the commit, and the last byte is still unsent.
-		return errors.Join(errSendingBlocked, a.commitState("release", previous))
+	if ctx.Err() != nil || u.guard.isSendingBlocked() { // It began during the commit, and the last byte is still unsent.
+		return errors.Join(errSendingBlocked, u.store.commitState("release", previous))
 	}
-	a.onStep("upload.before_last_byte")
+	u.store.onStep("upload.before_last_byte")
 	return nil
 }
 
 // returnUnsentOutbox makes the round available again if a restriction applies to an outbox that no coordinator can have.
 // The next task, delta or update discards the residual. After any other outbox, a second update could be logged as a replay.
-func (a *agent) returnUnsentOutbox(update *outbox.Update) error {
-	a.transitionMutex.Lock()
-	defer a.transitionMutex.Unlock()
-	next := *a.state.Load()
+func (u *uploader) returnUnsentOutbox(update *outbox.Update) error {
+	u.store.transitionMutex.Lock()
+	defer u.store.transitionMutex.Unlock()
+	next := *u.store.getState()
 	run := &next.Run
 	if run.Update != update || !run.IsOutboxUnsent {
 		return nil
 	}
-	if discardReason, err := getDiscardReason(a.directory, next.Exclusions); err != nil || discardReason == "" {
+	if discardReason, err := u.guard.getDiscardReason(next.Exclusions); err != nil || discardReason == "" {
 		return err
 	}
 	record := run.retractOutbox()
-	return a.commitState(string(EventReturned), next, record)
+	return u.store.commitState(string(EventReturned), next, record)
 }
 
 // retractOutbox returns an outbox with IsOutboxUnsent to the residual, so that its round gives another task.
@@ -151,10 +167,10 @@ func (r *runState) retractOutbox() LedgerRecord {
 }
 
 // waitForPublication returns once the round's manifest gives the outcome of an upload.
-func (a *agent) waitForPublication(ctx context.Context, run protocol.RunID, round uint32) {
+func (u *uploader) waitForPublication(ctx context.Context, run protocol.RunID, round uint32) {
 	var view *timedView
-	a.waitUntil(ctx, func() bool {
-		view = a.view.Load()
+	u.store.waitUntil(ctx, func() bool {
+		view = u.store.view.Load()
 		return view.Run != run || view.Version >= round
 	})
 	if view.Run == run && view.Member.LastSavedRound == round {
@@ -163,34 +179,34 @@ func (a *agent) waitForPublication(ctx context.Context, run protocol.RunID, roun
 }
 
 // resolveOutbox resolves an outbox without a receipt once its round is published.
-func (a *agent) resolveOutbox(ctx context.Context, view *timedView) error {
-	if update := a.state.Load().Run.GetOutbox(); update != nil && view.Version >= update.Round {
-		return a.resolveByManifest(ctx, update)
+func (u *uploader) resolveOutbox(ctx context.Context, view *timedView) error {
+	if update := u.store.getState().Run.GetOutbox(); update != nil && view.Version >= update.Round {
+		return u.resolveByManifest(ctx, update)
 	}
 	return nil
 }
 
-func (a *agent) resolveByManifest(ctx context.Context, update *outbox.Update) error {
-	run := &a.state.Load().Run
-	manifest, _, err := a.cluster.GetManifest(ctx, run.ID, update.Round)
+func (u *uploader) resolveByManifest(ctx context.Context, update *outbox.Update) error {
+	run := &u.store.getState().Run
+	manifest, _, err := u.cluster.GetManifest(ctx, run.ID, update.Round)
 	if err = cmp.Or(err, manifest.CheckCoverage(run.Member)); err != nil {
 		return fmt.Errorf("resolve the update of round %d: %w", update.Round, err)
 	}
 	saved, isListed := manifest.FindUpdate(run.Member)
 	if !isListed || saved.Update == update.Digest {
-		return a.recordOutcome(update, isListed, nil)
+		return u.recordOutcome(update, isListed, nil)
 	}
-	a.transitionMutex.Lock()
-	defer a.transitionMutex.Unlock()
-	return a.declareLoss(*a.state.Load(), update.Round,
+	u.store.transitionMutex.Lock()
+	defer u.store.transitionMutex.Unlock()
+	return u.losses.declareLoss(*u.store.getState(), update.Round,
 		fmt.Sprintf("the member directory is a copy: round %d saved update %s, but the outbox holds %s", update.Round, saved.Update, update.Digest))
 }
 
 // recordOutcome empties the outbox. An update that was not saved returns to the residual.
-func (a *agent) recordOutcome(update *outbox.Update, isSaved bool, receipt *protocol.Signed[protocol.Receipt]) error {
-	a.transitionMutex.Lock()
-	defer a.transitionMutex.Unlock()
-	next := *a.state.Load()
+func (u *uploader) recordOutcome(update *outbox.Update, isSaved bool, receipt *protocol.Signed[protocol.Receipt]) error {
+	u.store.transitionMutex.Lock()
+	defer u.store.transitionMutex.Unlock()
+	next := *u.store.getState()
 	run := &next.Run
 	if run.Update != update {
 		return errors.New("the outbox changed while it was being resolved")
@@ -199,9 +215,17 @@ func (a *agent) recordOutcome(update *outbox.Update, isSaved bool, receipt *prot
 	if run.ResolveOutbox(isSaved); isSaved {
 		record.Event, record.Terms = EventSaved, update.Terms
 	}
-	if err := a.commitState(string(record.Event), next, record); err != nil {
+	if err := u.store.commitState(string(record.Event), next, record); err != nil {
 		return err
 	}
-	a.logger.Info("update resolved", "round", update.Round, "outcome", record.Event, "bytes", len(update.Content))
+	u.logger.Info("update resolved", "round", update.Round, "outcome", record.Event, "bytes", len(update.Content))
 	return nil
+}
+
+// isReleasedOutboxWithheld takes transitionMutex, because releaseOutbox may undo its commit before it unlocks.
+func (u *uploader) isReleasedOutboxWithheld() bool {
+	u.store.transitionMutex.Lock()
+	defer u.store.transitionMutex.Unlock()
+	current := u.store.getState()
+	return current.Run.GetOutbox() != nil && !current.Run.IsOutboxUnsent && u.guard.isOutboxWithheld()
 }

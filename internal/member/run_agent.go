@@ -1,0 +1,91 @@
+package member
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sparsemerge/internal/client"
+	"sparsemerge/internal/client/schedule"
+	"sparsemerge/internal/format/protocol"
+)
+
+// runAgent follows the cluster's view of one run, and connects the components that serve the run's trainer.
+type runAgent struct {
+	key     ed25519.PrivateKey
+	logger  *slog.Logger
+	config  *liveConfig
+	cluster *client.Client
+	planner *schedule.Planner
+	store   *runStore
+	marks   *markTracker
+	retries *retryLoops
+
+	barrier     *sendBarrier
+	policy      *policyChecker
+	losses      *lossDetector
+	downloads   *downloader
+	startPoints *startPointSource
+	tasks       *taskIssuer
+	deltas      *deltaReceiver
+	updates     *updateScheduler
+	uploads     *uploader
+	evaluations *evaluationReporter
+	results     *resultFetcher
+
+	isStopping atomic.Bool
+	// storedRevocations are those in ConfigFileName. Only watchView uses them.
+	storedRevocations protocol.Revocations
+}
+
+// openRun deletes the run's obsolete files. It starts no activity.
+func (a *agent) openRun(loaded Config) (*runAgent, error) {
+	store := newRunStore(a.store)
+	retries := newRetryLoops(store, a.logger)
+	cluster, err := loaded.newClient(a.key, clientOptions{lockedDirectory: store.directory, dialContext: store.link.dialCounted, onFailure: func(address string, err error) {
+		retries.reportError(fmt.Errorf("%s: %w", address, err))
+	}})
+	if err != nil {
+		return nil, err
+	}
+	return a.newRunAgent(store, retries, cluster), store.cleanDirectory()
+}
+
+func (a *agent) newRunAgent(store *runStore, retries *retryLoops, cluster *client.Client) *runAgent {
+	key, logger, marks, planner := a.key, retries.logger, a.marks, new(schedule.Planner)
+	r := &runAgent{
+		key: key, logger: logger, config: a.config, cluster: cluster, planner: planner, store: store, marks: marks, retries: retries,
+		barrier: &sendBarrier{directory: store.runDirectory}, policy: &policyChecker{store: store, config: a.config}, storedRevocations: a.config.Load().Revocations,
+	}
+	guard := &sendGuard{store: store, restrictions: a.restrictions, barrier: r.barrier, policy: r.policy, logger: logger}
+	r.losses = &lossDetector{store: store, marks: marks, cluster: cluster, logger: logger}
+	residuals, versions := &residualStore{store: store, losses: r.losses, planner: planner, key: key}, &versionStore{store: store}
+	r.downloads = &downloader{store: store, versions: versions, config: a.config, cluster: cluster, planner: planner, retries: retries, logger: logger}
+	r.startPoints = &startPointSource{store: store, residuals: residuals, versions: versions}
+	r.tasks = &taskIssuer{
+		store: store, marks: marks, losses: r.losses, guard: guard, versions: versions, coordinateMaps: &r.downloads.coordinateMaps,
+		startPoints: r.startPoints, config: a.config, planner: planner,
+	}
+	r.deltas = &deltaReceiver{store: store, marks: marks, guard: guard, residuals: residuals, tasks: r.tasks, startPoints: r.startPoints, planner: planner, logger: logger}
+	updateTimer := time.AfterFunc(math.MaxInt64, store.changes.NotifySubscribers)
+	r.updates = &updateScheduler{store: store, guard: guard, residuals: residuals, tasks: r.tasks, config: a.config, planner: planner, updateTimer: updateTimer}
+	r.uploads = &uploader{store: store, marks: marks, guard: guard, losses: r.losses, cluster: cluster, key: key, planner: planner, updateTimer: updateTimer, logger: logger}
+	r.evaluations = &evaluationReporter{store: store, guard: guard, cluster: cluster, logger: logger}
+	r.results = &resultFetcher{store: store, evaluations: r.evaluations, tasks: r.tasks, downloads: r.downloads, cluster: cluster, getReadiness: r.getReadiness, logger: logger}
+	return r
+}
+
+// startActivities runs them in group until ctx ends.
+func (a *runAgent) startActivities(ctx context.Context, group *sync.WaitGroup) {
+	group.Go(func() { a.watchView(ctx) })
+	group.Go(func() { a.watchPolicy(ctx) })
+	group.Go(func() { a.retries.followCluster(ctx, a.applyView) })
+	group.Go(func() { a.retries.followCluster(ctx, a.downloads.downloadView) })
+	group.Go(func() { a.retries.followCluster(ctx, a.downloads.completeCoordinateMap) })
+	group.Go(func() { (&ledgerTrimmer{a.store, a.cluster, a.logger}).enforceLedgerLimit(ctx) })
+}
