@@ -111,11 +111,12 @@ func LoadConfig(directory string) (Config, error) {
 func readConfigFile(directory string, previous *Config) (Config, error) {
 	path := filepath.Join(directory, ConfigFileName)
 	content, err := config.ReadText(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return Config{}, fmt.Errorf("%s: %w", directory, ErrNotJoined)
-	} else if err != nil {
+	case err != nil:
 		return Config{}, err
-	} else if previous != nil && bytes.Equal(content, previous.content) {
+	case previous != nil && bytes.Equal(content, previous.content):
 		return *previous, nil
 	}
 	loaded := Config{content: content}

@@ -190,7 +190,7 @@ func TestMemberIsSavedWithoutAStepBoundary(t *testing.T) {
 			cluster := startCluster(t)
 			slow, fast := cluster.joinMember("slow firm", ""), cluster.joinMember("fast firm", "")
 			slow.trainer.Mode, fast.trainer.Mode = mode, member.ModeLockstep
-			cluster.createRun(setShortPipelinedRounds)
+			cluster.createRun(slow.setRoundsOfLongStep)
 			slow.startAgent()
 			fast.startAgent()
 			slow.submitLateDelta(slow.waitForTask(), fast)
@@ -198,6 +198,12 @@ func TestMemberIsSavedWithoutAStepBoundary(t *testing.T) {
 			slow.checkSavedRounds(fast, expectedRounds)
 		})
 	}
+}
+
+// setRoundsOfLongStep keeps a pipelined member from being called as a substitute when the other member is late.
+func (m *testMember) setRoundsOfLongStep(settings *protocol.RunSettings) {
+	setShortPipelinedRounds(settings)
+	settings.PlannedClock = m.trainer.Mode == member.ModePipelined
 }
 
 // checkSavedRounds requires that of rounds 2 to 6, exactly expectedRounds save an update without a delta. other trains the rest.
@@ -248,7 +254,7 @@ func TestRestartedAgentIsSavedBeforeItsFirstDelta(t *testing.T) {
 			cluster := startCluster(t)
 			slow, fast := cluster.joinMember("slow firm", ""), cluster.joinMember("fast firm", "")
 			slow.trainer.Mode, fast.trainer.Mode = scenario.mode, member.ModeLockstep
-			cluster.createRun(setShortPipelinedRounds)
+			cluster.createRun(slow.setRoundsOfLongStep)
 			slow.startAgent()
 			fast.startAgent()
 			slow.submitLateDelta(slow.waitForTask(), fast)

@@ -1,4 +1,4 @@
-"""Keeps the agent from sending anything while it is unknown whether that must be discarded: see member/send_barrier.go."""
+"""Keeps the agent from sending what may have to be discarded: see member/send_barrier.go."""
 
 import fcntl
 import os

@@ -1,4 +1,4 @@
-"""Tells the agent to discard what was learned from withdrawn contracts: see internal/member/discard.go."""
+"""Tells the agent to discard what was learned from withdrawn contracts: see internal/member/restrictions.go."""
 
 import io
 import logging
