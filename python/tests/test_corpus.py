@@ -15,6 +15,8 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.privacy.withdrawal import record_contracts
 from sparsemerge.training.passage_order import estimate_passage_count, iterate_passage_keys
 
+REPLACE_TEXT = "UPDATE slots SET content = 'hidden note';"
+
 
 @pytest.fixture
 def database_path(tmp_path):
@@ -279,7 +281,7 @@ def test_format_version_1_is_rebuilt_from_the_files(tmp_path, database_path):
 def test_format_version_3_is_rebuilt_from_the_files(tmp_path, database_path):
     (tmp_path / "a.txt").write_text("current text")
     Corpus(database_path).scan_files(tmp_path)
-    sqlite3.connect(database_path).executescript("PRAGMA user_version = 3; UPDATE samples SET text = 'hidden note';")
+    sqlite3.connect(database_path).executescript(f"PRAGMA user_version = 3; {REPLACE_TEXT}")
     corpus = Corpus(database_path)
     corpus.scan_files(tmp_path)
     assert list_texts(corpus) == {"current text"}
@@ -303,9 +305,7 @@ def test_damaged_database_names_the_fix(database_path):
 def test_corpus_of_release_0_4_0_is_read_again_and_its_training_is_discarded(tmp_path, database_path):
     (tmp_path / "a.txt").write_text("current text")
     scan_corpus(database_path)
-    sqlite3.connect(database_path).executescript(
-        "UPDATE samples SET text = 'hidden note'; UPDATE contracts SET digest = 1;"
-    )
+    sqlite3.connect(database_path).executescript(f"{REPLACE_TEXT} UPDATE contracts SET digest = 1;")
     record_contracts(database_path.parent, Corpus(database_path).list_digests())
     sqlite3.connect(database_path).execute("PRAGMA user_version = 5")
     corpus = scan_corpus(database_path)
@@ -377,3 +377,12 @@ def test_damage_after_the_header_names_the_fix(tmp_path, database_path):
     database_path.write_bytes(content[:4096] + b"\xff" * 4096 + content[8192:])
     with pytest.raises(SparsemergeError, match="delete it"):
         scan_corpus(database_path)
+
+
+def test_passages_reuse_the_space_of_withdrawn_ones(tmp_path, database_path):
+    sizes = []
+    for start in range(1000, 5000, 1000):
+        write_records(tmp_path / "all.jsonl", range(start, start + 100), "x" * 3000)
+        assert list_texts(scan_corpus(database_path)) == {f"{start + index} {'x' * 3000}" for index in range(100)}
+        sizes.append(database_path.stat().st_size)
+    assert sizes[3] - sizes[1] < 100 * 3000 / 4

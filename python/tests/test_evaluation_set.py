@@ -72,6 +72,15 @@ def test_new_contracts_and_drafts_do_not_change_the_set():
     assert len(training) == 500 + 120 - 2 * len(expected)
 
 
+@pytest.mark.parametrize("draft_count", [6, 12])
+def test_many_drafts_of_a_held_out_contract_in_a_small_collection_are_not_trained_on(draft_count):
+    replace_contracts(TEXTS[:40])
+    expected = scan_sides()
+    text = TEXTS[min(expected[1])]
+    replace_contracts(TEXTS[:40] + [revise_text(text, 1 + index, 12) for index in range(draft_count)])
+    assert scan_sides() == expected
+
+
 @pytest.mark.parametrize("start", range(0, 40, 5))
 def test_five_contracts_suffice_for_a_set(start):
     replace_contracts(TEXTS[start : start + 5])
@@ -219,7 +228,8 @@ def convert_to_format_8(statements):
             PRAGMA secure_delete = ON;
             INSERT INTO files SELECT id, path, signature, contract_count, scan FROM new.files;
             INSERT INTO contracts SELECT * FROM new.contracts; INSERT INTO copies SELECT * FROM new.copies;
-            INSERT INTO samples SELECT * FROM new.samples; INSERT INTO sketches SELECT * FROM new.sketches;
+            INSERT INTO samples SELECT contract, objective, key, text FROM new.passages;
+            INSERT INTO sketches SELECT * FROM new.sketches;
             ALTER TABLE contracts ADD is_edited DEFAULT 0; ALTER TABLE absent_files ADD is_held_out;
             CREATE TABLE removed_sketches (objective, is_held_out, sketch); {statements}""")
 

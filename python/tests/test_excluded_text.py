@@ -5,6 +5,7 @@ import errno
 import hashlib
 import json
 import os
+import pkgutil
 import random
 import shutil
 import sqlite3
@@ -135,8 +136,9 @@ def test_new_pattern_withdraws_copies_and_a_lift_restores_them():
     assert scan_texts() == expected
 
 
-def test_withdrawn_records_leave_no_text_in_the_member_directory():
-    generator = random.Random(0)
+@pytest.mark.parametrize("seed", [0, 5])  # With the second, SQLite left a fragment of a row that it had moved.
+def test_withdrawn_records_leave_no_text_in_the_member_directory(seed):
+    generator = random.Random(seed)
     texts = {index: f"<{index}>" * generator.choice([5, 20, 100, 900]) for index in range(1000, 3000)}
     for _ in range(4):
         withdrawn = [index for index in list(texts) if generator.random() < 0.4 and texts.pop(index)]
@@ -165,17 +167,87 @@ def test_unreadable_file_stays_excluded_after_a_move(has_birth_times, monkeypatc
     assert scan_texts() == PUBLIC
 
 
-def test_excluded_directory_that_cannot_be_listed_is_reported(monkeypatch, caplog):
-    def list_directory(path):
-        if Path(path).name == "Litigation":
+@pytest.mark.parametrize(("function", "name"), [("os.scandir", "Litigation"), ("io.open", "a.txt")])
+def test_excluded_path_that_cannot_be_read_stops_the_scan_until_it_is_read_or_skipped(function, name, monkeypatch):
+    def deny_access(path, *values, **options):
+        if str(path).endswith(f"/{name}"):
             raise PermissionError(errno.EACCES, "Permission denied")
-        return scandir(path)
+        return original(path, *values, **options)
 
     write_text("data/Litigation/a.txt", SECRET)
-    scandir = os.scandir
-    monkeypatch.setattr(os, "scandir", list_directory)
+    write_text("data/b.txt", SECRET)
+    original = pkgutil.resolve_name(function)
+    with monkeypatch.context() as patch:
+        patch.setattr(function, deny_access)
+        for _ in range(2):
+            with pytest.raises(SparsemergeError, match=f"{name}' is unreadable: Permission denied.*--skip"):
+                scan_texts("Litigation")
+    assert scan_texts() == PUBLIC
+    save_by_rename("data/Litigation/a.txt", "a revision")
+    monkeypatch.setattr(function, deny_access)
+    assert scan_texts(skip=[name]) == PUBLIC
+
+
+def test_excluded_file_that_needs_a_missing_renderer_stops_the_scan(monkeypatch):
+    write_text("data/Litigation/a.html", f"<p style='clip-path:inset(0)'>{SECRET}")
+    monkeypatch.setattr(shutil, "which", lambda name: None)
+    with pytest.raises(SparsemergeError, match=r"a\.html' is unreadable.*Chromium is needed"):
+        scan_texts("Litigation")
+
+
+def test_damaged_excluded_file_and_broken_link_do_not_stop_the_scan(caplog):
+    write_text("data/Litigation/a.pdf", "damaged")
+    Path("data/Litigation/b.txt").symlink_to("absent")
     assert scan_texts("Litigation") == PUBLIC
-    assert "Litigation', cannot be read as text" in caplog.text
+    assert "2 excluded paths, such as" in caplog.text
+
+
+def move_by_copying(source, target):
+    """Changes all inodes, as a move to another file system does."""
+    shutil.copytree(source, target, dirs_exist_ok=True)
+    shutil.rmtree(source)
+
+
+@pytest.mark.parametrize("has_birth_times", [False, True])
+@pytest.mark.parametrize("pattern", ["Active/Acme", "Active/Acme/*.txt"])
+@pytest.mark.parametrize(
+    ("source", "target"),
+    [("Active/Acme", "Closed/Acme (closed)"), ("Active", "Closed"), ("Active/Acme/2024", "Old")],
+)
+def test_new_file_of_a_directory_that_moves_to_another_file_system_is_not_read(
+    source, target, pattern, has_birth_times, monkeypatch, capfd
+):
+    if not has_birth_times:
+        monkeypatch.setattr(identities, "_get_birth_time", lambda path: 0)
+    write_text("data/Active/Acme/2024/a.txt", SECRET)
+    write_files("data/Active/Bolt/a.txt")
+    assert (expected := scan_texts(pattern)) == PUBLIC | {"data/Active/Bolt/a.txt"}
+    write_files("data/Active/Acme/2024/Notes/new.txt", *["data/Active/Acme/new.txt"] * (target != "Old"))
+    move_by_copying(f"data/{source}", f"data/{target}")
+    assert print_texts(capfd) == scan_texts() == expected
+    write_files(next(Path("data", target).rglob("Notes")) / "later.txt")
+    assert scan_texts() == expected
+
+
+def test_directory_that_only_receives_or_resembles_an_excluded_file_is_read():
+    write_text("data/Litigation/a.txt", SECRET)
+    scan_texts("Litigation")
+    write_files(*(paths := {"data/Copies/b.txt", "data/New/a.txt", "data/Sales/b.txt"}))
+    shutil.copy("data/Litigation/a.txt", "data/Copies")
+    assert scan_texts() == PUBLIC | paths
+    move_by_copying("data/Litigation", "data/Sales")
+    write_files("data/Newer/a.txt")
+    assert scan_texts() == PUBLIC | paths | {"data/Newer/a.txt"}
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_long_series_of_drafts_does_not_pass_for_a_form(step):
+    write_text("data/Litigation/a.txt", secret := generate_secret(0, 1500))
+    generator, drafts = random.Random(0), [secret]
+    for _ in range(100):
+        drafts.append(edit_words(drafts[-1], 0.0015, generator))
+    write_records("data/a.jsonl", [{"text": text} for text in drafts[::step]])
+    assert scan_texts("Litigation") == PUBLIC
 
 
 def test_pattern_that_no_longer_matches_a_path_is_reported_at_each_scan(caplog):

@@ -323,7 +323,7 @@ def test_no_sequence_of_changes_and_losses_reveals_excluded_text(seed, has_birth
                 scan_texts(*flags, data=tmp_path / data, directory=tmp_path / "member", adds_files=adds_files)
                 completed_count += 1
         with contextlib.closing(sqlite3.connect("member/corpus.sqlite")) as database:
-            assert not database.execute("SELECT text FROM samples WHERE text LIKE '%secret%'").fetchall(), history
+            assert not database.execute("SELECT 1 FROM slots WHERE instr(content, 'secret')").fetchall(), history
         if lost_content is not None and lost_path.name != "corpus.sqlite":
             lost_path.write_bytes(lost_content)
     assert completed_count

@@ -68,7 +68,7 @@ def test_running_trainer_reports_its_missing_files_until_they_return(arguments, 
 
 def list_stored_texts():
     with contextlib.closing(sqlite3.connect("member/corpus.sqlite")) as database:
-        return "\n".join(text for (text,) in database.execute("SELECT text FROM samples"))
+        return "\n".join(text for (text,) in database.execute("SELECT text FROM passages"))
 
 
 def list_texts_after_absence(arguments, remove_file, restore_file):

@@ -12,13 +12,14 @@ from typing import Any
 
 from sparsemerge.documents.chat_records import encode_chat, parse_messages, remove_metadata
 from sparsemerge.documents.decoding import detect_encoding, extract_decoded_text
-from sparsemerge.documents.extraction import Doubt, Extraction, Problem
+from sparsemerge.documents.extraction import Doubt, Extraction, Problem, describe_access_error
 from sparsemerge.documents.html import extract_html_file
 from sparsemerge.documents.listing import Roots, list_files
 from sparsemerge.documents.markdown import extract_markdown_text
 from sparsemerge.documents.office import extract_office_text
 from sparsemerge.documents.pdf import extract_pdf_text
 from sparsemerge.documents.quarantine import check_quarantine, compute_approval_key
+from sparsemerge.documents.renderers import RendererError
 
 # Limits one document file or one JSON line, each of which is held in memory.
 MAXIMUM_CONTRACT_BYTES = 256 << 20
@@ -110,7 +111,11 @@ def read_file(path: Path) -> Iterator[Contract | Problem]:
     except UnicodeDecodeError as error:
         yield Problem(str(path), "unreadable", f"byte {error.start} is not {error.encoding}; save the file as UTF-8")
     except Exception as error:  # The parsers raise many types, and one damaged file must not end the scan.
-        yield Problem(str(path), "unreadable", f"{type(error).__name__}: {' '.join(str(error).split())}")
+        if isinstance(error, OSError) and error.errno:
+            yield describe_access_error(str(path), error)
+        else:
+            detail = f"{type(error).__name__}: {' '.join(str(error).split())}"
+            yield Problem(str(path), "unreadable", detail, isinstance(error, RendererError | MemoryError))
 
 
 def read_contracts(roots: Roots) -> Iterator[Contract | Problem]:

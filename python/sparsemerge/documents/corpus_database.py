@@ -14,6 +14,8 @@ logger = logging.getLogger(__name__)
 
 # Increase it also when a reader's output changes: the files of a corpus of an earlier version are read again.
 FORMAT_VERSION = 9
+# The capacity of a slot is a multiple of this, so that a passage of a similar length can reuse it.
+SLOT_ALIGNMENT_BYTES = 64
 # A row of `contracts` is one distinct text, and `copies` lists the files that hold it. `group_key` is the digest of its
 # "contract" field, or else its own digest. `unit` is the `group_key` of the group's representative draft. The first
 # row of a group has the group's sketch. A `checksum` identifies the texts from which a sketch or the units were made.
@@ -43,6 +45,8 @@ CREATE INDEX copies_by_contract ON copies (contract);
 CREATE INDEX contracts_by_group ON contracts (objective, group_key);
 CREATE VIEW passages AS SELECT samples.rowid AS rowid, file, key, text FROM copies JOIN samples USING (contract);
 """
+# The text of a passage is in a row of `slots`, which is overwritten and reused but never deleted or resized. Otherwise
+# SQLite would move rows between pages, and leave old copies of them that `secure_delete` does not erase.
 VERSION_9_CHANGES = """
 ALTER TABLE files ADD COLUMN approval_key TEXT;
 CREATE INDEX files_with_doubts ON files (approval_key) WHERE approval_key IS NOT NULL;
@@ -54,6 +58,20 @@ CREATE TABLE former_contracts (digest INTEGER PRIMARY KEY, content BLOB);
 INSERT INTO former_contracts SELECT digest, NULL FROM absent_contracts WHERE NOT is_held_out;
 DROP TABLE absent_contracts;
 DROP TABLE IF EXISTS removed_sketches;
+DROP VIEW passages;
+ALTER TABLE samples RENAME TO old_samples;
+CREATE TABLE samples (
+    contract INTEGER REFERENCES contracts ON DELETE CASCADE, objective TEXT, key INTEGER, slot INTEGER,
+    byte_count INTEGER, UNIQUE (contract, key));
+CREATE TABLE slots (id INTEGER PRIMARY KEY, content BLOB);
+CREATE TABLE free_slots (capacity INTEGER, slot INTEGER, PRIMARY KEY (capacity, slot)) WITHOUT ROWID;
+CREATE TRIGGER erase_slot AFTER DELETE ON samples BEGIN
+    UPDATE slots SET content = zeroblob(length(content)) WHERE id = old.slot;
+    INSERT INTO free_slots SELECT length(content), id FROM slots WHERE id = old.slot;
+END;
+CREATE VIEW passages AS SELECT samples.rowid AS rowid, contract, file, objective, key,
+    CAST(substr(content, 1, byte_count) AS TEXT) AS text
+    FROM samples CROSS JOIN slots ON slots.id = slot LEFT JOIN copies USING (contract);
 """
 # The journal of a withdrawal has the old text. Its deletion is the commit, and EXTRA makes that deletion durable.
 CONNECTION_SETTINGS = """
@@ -80,9 +98,35 @@ class CorpusDatabase(sqlite3.Connection):
         if format_version < 6:
             query = "SELECT type, name FROM sqlite_master WHERE type IN ('table', 'view') ORDER BY rowid DESC"
             script = "".join(f"DROP {kind} {name};" for kind, name in self.execute(query)) + VERSION_6_SCHEMA + script
-        self.executescript(
-            f"BEGIN; {script} UPDATE files SET signature = NULL; PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
-        )
+        with self:
+            self.executescript(f"BEGIN; {script} UPDATE files SET signature = NULL")
+            if script:
+                self._move_old_passages()
+            self.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+
+    def _move_old_passages(self) -> None:
+        """Deletes each batch at once, so that the next one reuses its pages."""
+        query = "SELECT rowid, contract, objective, key, text FROM old_samples ORDER BY rowid LIMIT 1000"
+        while rows := self.execute(query).fetchall():
+            self.execute("DELETE FROM old_samples WHERE rowid <= ?", [rows[-1][0]])
+            for row in rows:
+                self.add_passage(*row[1:])
+        self.execute("DROP TABLE old_samples")
+
+    def add_passage(self, contract_id: int | None, objective: str, key: int, text: str) -> None:
+        """Adds a row to `samples`."""
+        byte_count = len(content := text.encode())
+        content += bytes(-byte_count % SLOT_ALIGNMENT_BYTES)
+        if slot := self.query_number("SELECT min(slot) FROM free_slots WHERE capacity = ?", len(content)):
+            self.execute("DELETE FROM free_slots WHERE capacity = ? AND slot = ?", [len(content), slot])
+            self.execute("UPDATE slots SET content = ? WHERE id = ?", [content, slot])
+        row = [
+            contract_id,
+            objective,
+            key,
+            slot or self.execute("INSERT INTO slots VALUES (NULL, ?)", [content]).lastrowid,
+        ]
+        self.execute("INSERT INTO samples VALUES (?, ?, ?, ?, ?)", [*row, byte_count])
 
     def query_number(self, query: str, *parameters: object) -> int:
         """Returns the only value of the only row, or 0 for NULL."""
@@ -102,8 +146,8 @@ class CorpusDatabase(sqlite3.Connection):
 
     def list_passage_records(self, contract_id: int) -> list[tuple[int, dict[str, Any]]]:
         """Returns the key and the record of each passage, in the order of the text."""
-        rows = self.execute("SELECT key, objective, text FROM samples WHERE contract = ? ORDER BY rowid", [contract_id])
-        return [(key, decode_record(objective, text)) for key, objective, text in rows]
+        query = "SELECT key, objective, text FROM passages WHERE contract = ? GROUP BY rowid ORDER BY rowid"
+        return [(key, decode_record(objective, text)) for key, objective, text in self.execute(query, [contract_id])]
 
     def list_group_passages(self, objective: str, group_key: int) -> list[int]:
         """Returns the keys of the passages of the contracts with `group_key`."""
@@ -113,7 +157,7 @@ class CorpusDatabase(sqlite3.Connection):
 
     def get_record(self, key: int) -> dict[str, Any]:
         """Returns a passage as {"text"}, or a whole record as {"prompt", "completion"} or {"messages"} with "path"."""
-        query = """SELECT objective, text, path FROM samples JOIN copies USING (contract) JOIN files ON id = file
+        query = """SELECT objective, text, path FROM passages CROSS JOIN files ON id = file
             WHERE objective IN ('text', 'completion', 'chat') AND key = ? LIMIT 1"""
         objective, text, path = self.execute(query, [key]).fetchone()
         return decode_record(objective, text) | ({} if objective == "text" else {"path": os.fsdecode(path)})

@@ -19,8 +19,9 @@ from sparsemerge.documents.corpus_units import CHECKSUM_SHIFT, assign_units, get
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.fingerprints import compute_key_digest
 from sparsemerge.documents.parallel_reading import read_files
-from sparsemerge.documents.selection import Candidate, Selection, TextMatcher
+from sparsemerge.documents.selection import Candidate, Selection
 from sparsemerge.documents.similarity import compute_sketch
+from sparsemerge.documents.text_matcher import TextMatcher
 
 PASSAGE_LENGTH = 4000
 COMMIT_INTERVAL_SECONDS = 5
@@ -175,8 +176,8 @@ class CorpusScan:
             group_key = compute_key(ascii(contract.group), "group") if contract.group else indexed.digest
             query = "INSERT INTO contracts (digest, objective, length, group_key) VALUES (?, ?, ?, ?)"
             contract_id = execute(query, [indexed.digest, contract.objective, len(contract.text), group_key]).lastrowid
-            rows = [(contract_id, contract.objective, key, text) for key, text in indexed.passages.items()]
-            self._database.executemany("INSERT INTO samples VALUES (?, ?, ?, ?)", rows)
+            for key, text in indexed.passages.items():
+                self._database.add_passage(contract_id, contract.objective, key, text)
             if indexed.sketch:
                 values = [contract_id, indexed.digest >> CHECKSUM_SHIFT, indexed.sketch]
                 execute("INSERT INTO sketches VALUES (?, ?, ?)", values)

@@ -19,7 +19,7 @@ MAXIMUM_UNIT_SIZE = 50
 MINIMUM_CONTRACT_COUNT, PASSAGE_COUNT = 2, 2048
 # Without a present one, the set gets one of this many new units even if HELD_OUT_PERIOD selects none.
 MINIMUM_UNIT_COUNT = 5
-# If more contracts than this fraction and this count overlap the set, they come from the same templates as it does.
+# If more contracts than this fraction and this count overlap the set, they may come from the same templates as it does.
 MAXIMUM_OVERLAP_FRACTION, MAXIMUM_OVERLAP_COUNT = 0.1, 2
 FORMER_FINGERPRINT_COUNT = 128
 # The values of `is_held_out`. The overlapping passages of a contract with OVERLAP are in `dropped_passages`.
@@ -134,6 +134,14 @@ def _add_contracts(database: CorpusDatabase, objective: str, group_keys: list[in
     database.executemany(f"UPDATE contracts SET is_held_out = {EVALUATION} WHERE {IN_GROUP}", groups)
 
 
+def _has_common_templates(database: CorpusDatabase, objective: str) -> bool:
+    """Reports whether most contracts overlap the set, common text included. Drafts of it are a minority."""
+    held_out = database.iterate_fingerprints(f"objective = ? AND is_held_out = {EVALUATION}", objective)
+    index = OverlapIndex([[fingerprints] for _, fingerprints in held_out])
+    flags = [bool(index.find_overlaps(item)) for _, item in database.iterate_fingerprints("objective = ?", objective)]
+    return 2 * sum(flags) > len(flags)
+
+
 def _drop_overlaps(database: CorpusDatabase, objective: str, key: bytes) -> None:
     """Compares the new contracts, and again those with OVERLAP, because their text may have become common."""
     execute, (digests, index) = database.execute, _load_evaluation_set(database, objective)
@@ -148,7 +156,8 @@ def _drop_overlaps(database: CorpusDatabase, objective: str, key: bytes) -> None
     contracts = database.iterate_fingerprints(condition, objective)
     contract_ids = {contract_id for contract_id, item in contracts if index.find_overlaps(item)}
     contract_count = database.query_number("SELECT count(*) FROM contracts WHERE objective = ?", objective)
-    if len(contract_ids) > max(MAXIMUM_OVERLAP_COUNT, MAXIMUM_OVERLAP_FRACTION * contract_count):
+    is_frequent = len(contract_ids) > max(MAXIMUM_OVERLAP_COUNT, MAXIMUM_OVERLAP_FRACTION * contract_count)
+    if is_frequent and _has_common_templates(database, objective):
         query = f"SELECT id FROM contracts WHERE unit IN (SELECT unit FROM contracts WHERE is_held_out = {EVALUATION})"
         contract_ids.intersection_update(contract_id for (contract_id,) in execute(query))
     execute(f"UPDATE contracts SET is_held_out = {TRAINING} WHERE {condition}", [objective])

@@ -1,6 +1,7 @@
 """What the readers of all formats share."""
 
 import dataclasses
+import errno
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,14 +25,24 @@ ROMAN_NUMERALS |= {10: "x", 9: "ix", 5: "v", 4: "iv", 1: "i"}
 
 @dataclasses.dataclass(frozen=True)
 class Problem:
-    """Input that is not used. docs/contracts.md lists the values of `kind`."""
+    """Input that is not used. docs/contracts.md lists the values of `kind`.
+
+    It `is_temporary` if its cause is outside the file, such as a permission or a missing renderer.
+    """
 
     location: str
     kind: str
     detail: str
+    is_temporary: bool = False
 
     def __str__(self) -> str:
         return f"{self.location!r} is {self.kind}: {self.detail}"
+
+
+def describe_access_error(location: str, error: OSError) -> Problem:
+    """A broken link and a file that was just deleted have no text, so their Problem is not temporary."""
+    is_absent = isinstance(error, FileNotFoundError | NotADirectoryError) or error.errno == errno.ELOOP
+    return Problem(location, "unreadable", str(error.strerror or error), is_temporary=not is_absent)
 
 
 class Doubt(NamedTuple):

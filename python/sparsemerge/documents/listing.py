@@ -11,7 +11,7 @@ from pathlib import Path
 from sparsemerge.documents import identities
 from sparsemerge.documents.access_thread import record_access
 from sparsemerge.documents.exclusions import Exclusion, PathMatcher, compile_patterns, is_inside
-from sparsemerge.documents.extraction import Problem
+from sparsemerge.documents.extraction import Problem, describe_access_error
 from sparsemerge.errors import SparsemergeError
 
 # Where operating systems, file servers and synchronization tools keep deleted files and earlier versions, apart
@@ -155,8 +155,7 @@ class Walker:
                 with os.scandir(directory.real_path) as items:
                     children = sorted((_is_directory(item), item.name, item.is_symlink()) for item in items)
             except OSError as error:
-                problem = Problem(str(directory.path), "unreadable", str(error.strerror))
-                yield dataclasses.replace(directory, problem=problem)
+                yield dataclasses.replace(directory, problem=describe_access_error(str(directory.path), error))
                 continue
             if listed_directories is not None:
                 is_changed = _add_directory(directory, listed_directories)
@@ -200,7 +199,7 @@ class Walker:
                     entry.covers, entry.problem = set(parent.covers), Problem(str(entry.path), "skipped", reason)
                     entry.is_retained = not is_link
             except OSError as error:
-                entry.problem = Problem(str(entry.path), "unreadable", str(error.strerror))
+                entry.problem = describe_access_error(str(entry.path), error)
             if (
                 is_link
                 and entry.covers
@@ -216,11 +215,11 @@ class Walker:
         if not self._exclusions:
             return
         entry.matches.update(*(self.matcher.match_path(path, uses_current_root) for path in {entry.route, *steps}))
-        if entry.matches and all(exclusion.is_skip for exclusion in entry.matches):
+        if skips := [exclusion for exclusion in entry.matches if exclusion.is_skip]:
             entry.covers.clear()
-            entry.problem = Problem(str(entry.path), "skipped", f"it matches {min(map(str, entry.matches))}")
+            entry.problem = Problem(str(entry.path), "skipped", f"it matches {min(map(str, skips))}")
             return
-        entry.covers.update(exclusion for exclusion in entry.matches if not exclusion.is_skip)
+        entry.covers |= entry.matches
         name, parent = entry.route.rpartition("/")[2], entry.parent or entry
         if parent.earlier_path and entry.real_path == _join_path(parent.real_path, name):  # Links can form a cycle.
             entry.earlier_path = f"{parent.earlier_path}/{name}"

@@ -23,6 +23,8 @@ MINIMUM_COMMON_WEIGHT, MAXIMUM_COMMON_WEIGHT, COMMON_RATIO, RARE_COUNT = 16, 500
 LENGTH_RATIO = 8
 # The weight of a contract that overlaps no text. Any other has the weight 1, because it can be a draft.
 UNRELATED_WEIGHT = 4
+# Of the fingerprints in which a contract differs from the texts. The fields of a form are new in each instance.
+MINIMUM_OWN_FRACTION = 0.1
 
 Indices = NDArray[numpy.intp]
 Text = Sequence[Fingerprints]  # Of a document, or of each record with one "contract" value.
@@ -61,7 +63,7 @@ class OverlapIndex:
     ) -> list[list[Fingerprints]]:
         """Returns the texts without the fingerprints that many of `contracts` have, which no longer match."""
         weights = numpy.zeros(len(self._values), numpy.int32)
-        drafts, is_seen = [], numpy.zeros(min(max(128 * len(self._bitmap), 1 << 20), 1 << 28), bool)
+        variants, is_seen = [], numpy.zeros(min(max(128 * len(self._bitmap), 1 << 20), 1 << 28), bool)
         for fingerprints in contracts:
             positions, hits = self._find_hits(sample := fingerprints[1:])
             if not (is_open := weights[hits] < MAXIMUM_COMMON_WEIGHT).any():
@@ -69,12 +71,17 @@ class OverlapIndex:
             if not self._find_owners(positions, hits, len(sample)):
                 weights[hits[is_open]] += UNRELATED_WEIGHT
                 continue
-            # Without text that no earlier one has, it is a copy of a text, of an excerpt or of a draft.
-            remainder = numpy.delete(sample, positions) & (len(is_seen) - 1)
-            if (~is_seen[remainder]).sum() >= RARE_COUNT:
-                is_seen[remainder] = True
+            remainder = (numpy.delete(sample, positions) & (len(is_seen) - 1)).astype(numpy.int32)
+            if _record_own_text(remainder, is_seen):
                 weights[hits[is_open]] += 1
-                drafts.append((positions[is_open], hits[is_open], len(sample)))
+                variants.append((remainder, (positions[is_open], hits[is_open], len(sample))))
+        # In a series of drafts, the one that differs most from the text has the differences of the others too.
+        drafts, is_seen[:] = [], False
+        for remainder, draft in sorted(variants, key=lambda variant: -len(variant[0])):
+            if _record_own_text(remainder, is_seen):
+                drafts.append(draft)
+            else:
+                weights[draft[1]] -= weights[draft[1]] < MAXIMUM_COMMON_WEIGHT
         self._is_common[:] = True
         while True:  # A draft that overlaps the rare text of its contract no longer makes the rest common.
             self._limit_common_text(weights, ratio)
@@ -122,3 +129,11 @@ class OverlapIndex:
             spans = quoted[MINIMUM_QUOTE_COUNT - 1 :] - quoted[: 1 - MINIMUM_QUOTE_COUNT]
             is_overlap[index] = spans.min() < QUOTE_LENGTH
         return owners[is_overlap].tolist()
+
+
+def _record_own_text(remainder: NDArray[numpy.int32], is_seen: NDArray[numpy.bool_]) -> bool:
+    """Reports whether a contract has text that no earlier one has. Otherwise it is a copy, an excerpt or a draft."""
+    if (~is_seen[remainder]).sum() < max(RARE_COUNT, MINIMUM_OWN_FRACTION * len(remainder)):
+        return False
+    is_seen[remainder] = True
+    return True

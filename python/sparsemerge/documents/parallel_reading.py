@@ -41,7 +41,7 @@ class _Job:
     has_crashed: bool = False
 
     def set_failure(self, detail: str) -> None:
-        self.result = pickle.dumps([Problem(str(self.path), "unreadable", detail)])
+        self.result = pickle.dumps([Problem(str(self.path), "unreadable", detail, is_temporary=True)])
 
 
 class _Reader:

@@ -48,7 +48,7 @@ CHROMIUM_FLAGS = [
 
 
 class RendererError(Exception):
-    """A renderer is not installed, has failed or has exceeded TIMEOUT_SECONDS."""
+    """A renderer is not installed, has failed or has exceeded TIMEOUT_SECONDS. The file itself may be intact."""
 
 
 class _Workspace:
@@ -163,8 +163,9 @@ def convert_with_libreoffice(content: bytes, output_format: str, purpose: str) -
             output_name = f"document.{output_format.partition(':')[0]}"
             result = workspace.run_renderer(command, output_name) if server.is_usable() else None
         if result is None:
-            detail = "it has a password or is damaged" if server.is_usable() else "LibreOffice has exited"
-            raise RendererError(f"{program} cannot convert it: {detail}")
+            if server.is_usable():
+                raise ValueError(f"{program} cannot convert it: it has a password or is damaged")
+            raise RendererError(f"{program} cannot convert it: LibreOffice has exited")
         server.conversion_count += 1
         if server.conversion_count < CONVERSIONS_PER_SERVER:
             cleanup.pop_all()

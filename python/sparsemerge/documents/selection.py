@@ -1,6 +1,5 @@
 """Decides which files and contracts may be trained on. An exclusion follows the text of all that it has covered."""
 
-import collections
 import dataclasses
 import functools
 import itertools
@@ -21,15 +20,18 @@ from sparsemerge.documents.exclusions import Exclusion
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.fingerprints import Fingerprints, compute_fingerprints, load_key
 from sparsemerge.documents.listing import Entry, Roots, Walker, list_roots, select_files
-from sparsemerge.documents.overlap import OverlapIndex
+from sparsemerge.documents.moved_directories import MoveDetector
 from sparsemerge.documents.parallel_reading import read_files
 from sparsemerge.documents.quarantine import check_quarantine, load_approved_keys
+from sparsemerge.documents.text_matcher import TextMatcher
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.redaction import is_redaction_line, load_redactor
 
 logger = logging.getLogger(__name__)
 
 PROGRESS_INTERVAL_SECONDS, SAVE_INTERVAL_SECONDS = 10, 30
+NAMED_PROBLEM_COUNT = 20
+KINDS_WITHOUT_TEXT = ("unreadable", "unsupported", "scanned")
 
 Item = TypeVar("Item")
 
@@ -54,34 +56,6 @@ class UnreadFile:
     is_linked: bool
 
 
-class TextMatcher:
-    """Compares contracts with excluded `texts`.
-
-    Attributes:
-        revision: Changes with the texts, and is "" without any.
-    """
-
-    def __init__(self, texts: Iterable[ExcludedText]) -> None:
-        groups = collections.defaultdict(list)
-        for text in texts:
-            groups[text.exclusion.generation, text.group_key].append(text)
-        self.groups = list(groups.values())
-        keys = sorted((key, sum(int(text.fingerprints[0]) for text in group)) for key, group in groups.items())
-        self.revision = str(identities.compute_hash(keys)) if keys else ""
-
-    @functools.cached_property
-    def index(self) -> OverlapIndex:
-        """Has one text for each of `groups`."""
-        return OverlapIndex([[text.fingerprints for text in group] for group in self.groups])
-
-    def describe_overlap(self, fingerprints: Fingerprints) -> str | None:
-        """Returns the detail of a Problem if the contract overlaps a text."""
-        if not (self.groups and (overlaps := self.index.find_overlaps(fingerprints))):
-            return None
-        text = self.groups[overlaps[0]][0]
-        return f"it has text of {text.location!r}, which {text.exclusion} covers"
-
-
 class Selection:
     """Applies the `lines` of exclusions.txt and the approvals in the member's `directory` to `roots`.
 
@@ -94,7 +68,7 @@ class Selection:
         self.key = load_key(directory, is_writable=not is_review)
         self.redactor, self.approved_keys = load_redactor(lines), load_approved_keys(directory)
         self._matched, self._errors = set[Exclusion](), dict[Exclusion, str]()
-        self._unreadable_paths: list[Path] = []
+        self._unread_problems: list[Problem] = []  # Of covered files and directories.
 
     @functools.cached_property
     def _walkers(self) -> list[Walker]:
@@ -109,7 +83,9 @@ class Selection:
         texts = exclusion_store.load_texts(self._directory, self.exclusions, self.key)
         return {(text.exclusion, int(text.fingerprints[0])): text for text in texts}
 
-    def iterate_unread_files(self, listed_directories: set[object] | None = None) -> Iterator[UnreadFile | None]:
+    def iterate_unread_files(
+        self, listed_directories: set[object] | None = None, detector: MoveDetector | None = None
+    ) -> Iterator[UnreadFile | None]:
         """Adds the paths and identities that the exclusions cover to them. None for other entries lets a caller stop.
 
         Walker.walk_entries describes `listed_directories`.
@@ -118,6 +94,8 @@ class Selection:
         for walker in self._walkers if self.exclusions else ():
             for entry in walker.walk_entries(True, visited, listed_directories):
                 self._record_entry(walker, entry)
+                if detector:
+                    detector.record_entry(entry)
                 yield None
                 if entry.status and not (entry.is_directory or entry.problem):
                     purpose = "text" if entry.covers else "records"
@@ -129,11 +107,41 @@ class Selection:
                             yield UnreadFile(Path(path), version, covers, entry.route != entry.real_path)
 
     def record_covered_files(self, files: Iterable[UnreadFile] | None = None) -> None:
-        """Stores the fingerprints of `files`, by default of all of iterate_unread_files. It resumes if interrupted."""
-        if files is None:
-            files = call_in_access_thread(lambda: list(filter(None, self.iterate_unread_files())))
+        """Stores the fingerprints of `files`, by default of all of iterate_unread_files. It resumes if interrupted.
+
+        Raises SparsemergeError if a covered file may have text that this process cannot read.
+        """
+        self._store_texts(self._list_unread_files() if files is None else files)
+        if problems := [problem for problem in self._unread_problems if problem.is_temporary]:
+            raise SparsemergeError(
+                f"{len(problems)} excluded paths cannot be read, so copies of their text would be trained on: "
+                f"{'; '.join(map(str, problems[:NAMED_PROBLEM_COUNT]))}. Remove the cause or, if they have no copy "
+                "below --data, also pass those paths with --skip"
+            )
+        if self._unread_problems:
+            message = "%d excluded paths, such as %r, cannot be read as text, so their copies are not recognized"
+            logger.warning(message, len(self._unread_problems), self._unread_problems[0].location)
+
+    def _list_unread_files(self) -> list[UnreadFile]:
+        """Walks again after it has found a moved directory."""
+        detector, has_moves = MoveDetector(self.exclusions, self._texts.values()), False
+        files = call_in_access_thread(lambda: list(filter(None, self.iterate_unread_files(None, detector))))
+        candidates = call_in_access_thread(detector.list_candidates)
+        results = read_files((entry.path for entry, _ in candidates), self.create_candidate)
+        for (entry, texts), (_, items) in zip(candidates, results, strict=True):
+            matcher = TextMatcher(texts)
+            for item in items:
+                for index in matcher.index.find_overlaps(item.fingerprints) if isinstance(item, Candidate) else ():
+                    detector.record_move(entry, matcher.groups[index][0])
+                    has_moves = True
+        detector.record_directories()
+        if has_moves:
+            del self._walkers, self._unread_problems[:]
+        return self._list_unread_files() if has_moves else files
+
+    def _store_texts(self, files: Iterable[UnreadFile]) -> None:
         files = list({(file.version, file.covers): file for file in files}.values())
-        known_texts, new_texts, unreadable_paths = self._texts, list[ExcludedText](), self._unreadable_paths
+        known_texts, new_texts = self._texts, list[ExcludedText]()
         self._save_exclusions(new_texts)
         save_time, results = time.monotonic(), read_files((file.path for file in files), lambda contract: contract)
         for file, (path, items) in zip(files, _report_progress(results, "excluded files", len(files)), strict=True):
@@ -141,6 +149,7 @@ class Selection:
             for item in items:
                 if isinstance(item, Problem):
                     problem_kinds.update([item.kind] if item.location == str(path) else [])
+                    self._unread_problems += [item] if covers and item.kind in KINDS_WITHOUT_TEXT else []
                 elif exclusions := covers or self._match_contract(item):
                     fingerprints = compute_fingerprints(item.training_record, self.key)
                     group_key = identities.compute_hash(item.group) if item.group else int(fingerprints[0])
@@ -148,15 +157,11 @@ class Selection:
                         if (text_key := (exclusion, int(fingerprints[0]))) not in known_texts:
                             known_texts[text_key] = ExcludedText(exclusion, str(path), group_key, False, fingerprints)
                             new_texts.append(known_texts[text_key])
-            unreadable_paths += [path] if covers and problem_kinds & {"unreadable", "unsupported", "scanned"} else []
             for exclusion in () if "unreadable" in problem_kinds else covers or self.exclusions:
                 exclusion.identities.update([] if exclusion.is_skip else [file.version])
             if time.monotonic() - save_time > SAVE_INTERVAL_SECONDS or file is files[-1]:
                 self._save_exclusions(new_texts)
                 save_time, new_texts = time.monotonic(), []
-        if unreadable_paths:
-            message = "%d excluded paths, such as %r, cannot be read as text, so their copies are not recognized"
-            logger.warning(message, len(unreadable_paths), str(unreadable_paths[0]))
 
     def check_patterns(self) -> None:
         """Follows record_covered_files. Raises SparsemergeError if a pattern has never matched, or is ambiguous."""
@@ -230,7 +235,7 @@ class Selection:
     def _record_entry(self, walker: Walker, entry: Entry) -> None:
         self._record_matches(walker, entry.matches)
         if entry.covers and entry.problem and entry.problem.kind == "unreadable":
-            self._unreadable_paths.append(entry.path)
+            self._unread_problems.append(entry.problem)
         for exclusion in () if entry.covers or entry.problem else walker.matcher.match_character_classes(entry.route):
             self._errors.setdefault(exclusion, _describe_character_class(exclusion, entry.path))
         for exclusion in entry.covers if entry.status else ():
