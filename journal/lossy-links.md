@@ -47,6 +47,9 @@ the number of flows to what the link carries; neither was tried further.
 The wrong guess was that retransmission backoff was the problem; it was the loss. Pacing failed probably because most flows end before they yield a sample.
 A member never falls back: BBR's start overshoots its small buffer, and Reno would then cost it the factors above. The maximum RTO was dropped, because it also shortens the time after which TCP gives up.
 
+**The fallback to Reno was removed.** BBR's start overflows a member's own small buffer, which looked like congestion on every server of a healthy reference run.
+One run each, with and without it: a median download of 2.9 and 1.2 s, and 2.0 and 1.2 s from the close to the version, because Reno restarts after idleness. With 60 members and 400M parameters, rounds took 10.0 and 8.4 s.
+
 ## Resumed uploads
 
 A stored prefix would need a quota, an expiry and a second write in each handler. Instead the handler keeps running, and the next request's body is spliced into its reader.

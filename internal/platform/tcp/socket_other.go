@@ -2,13 +2,6 @@
 
 package tcp
 
-import (
-	"net"
-	"syscall"
-)
+import "syscall"
 
 func configureSocket(string, string, syscall.RawConn) error { return nil }
-
-func monitorConnection(connection net.Conn) net.Conn { return connection }
-
-func enableCongestionMonitor() {}

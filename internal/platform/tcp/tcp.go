@@ -14,22 +14,7 @@ const dialTimeout = 30 * time.Second
 
 // Listen returns a listener whose connections inherit its socket options.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
-	listener, err := (&net.ListenConfig{Control: configureSocket}).Listen(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	enableCongestionMonitor()
-	return monitoredListener{listener}, nil
-}
-
-type monitoredListener struct{ net.Listener }
-
-func (l monitoredListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return monitorConnection(connection), nil
+	return (&net.ListenConfig{Control: configureSocket}).Listen(ctx, "tcp", address)
 }
 
 // Dial has the signature of net.Dialer.DialContext.
@@ -39,9 +24,5 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 
 // DialFrom opens a connection that starts at localAddress, or at any address if that is nil.
 func DialFrom(ctx context.Context, localAddress net.Addr, network, address string) (net.Conn, error) {
-	connection, err := (&net.Dialer{Timeout: dialTimeout, LocalAddr: localAddress, Control: configureSocket}).DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	return monitorConnection(connection), nil
+	return (&net.Dialer{Timeout: dialTimeout, LocalAddr: localAddress, Control: configureSocket}).DialContext(ctx, network, address)
 }
