@@ -12,6 +12,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/replica"
+	"sparsemerge/internal/store"
 )
 
 // uploadAccess needs no barrier, because a receipt is final whichever replica's committed state it comes from.
@@ -19,11 +20,13 @@ var uploadAccess = access{roles: []identity.Role{identity.RoleMember}, skipsBarr
 
 // admissionService decides the uploads that the stores receive.
 type admissionService struct {
-	machine  *machine
-	log      *commandLog
-	keys     *keyring
-	versions *versionSource
-	refusals *refusalLog
+	machine    *machine
+	log        *commandLog
+	keys       *keyring
+	versions   *versionSource
+	refusals   *refusalLog
+	intake     *store.Intake
+	authorizer *authorizer
 }
 
 // admission answers a store about one step of an upload.
@@ -39,14 +42,14 @@ type admission struct {
 }
 
 // handleUpdate receives an upload with the coordinator's own store.
-func (c *coordinator) handleUpdate(call *apiCall) (any, error) {
-	return c.intake.ReceiveUpdate(call.response, call.request, func(ctx context.Context, upload placement.Upload) (placement.Admission, error) {
-		return c.admissions.admitUpload(ctx, call, upload)
+func (s *admissionService) handleUpdate(call *apiCall) (any, error) {
+	return s.intake.ReceiveUpdate(call.response, call.request, func(ctx context.Context, upload placement.Upload) (placement.Admission, error) {
+		return s.admitUpload(ctx, call, upload)
 	})
 }
 
 // handleAdmission serves another store. It authorizes the member as if that had connected to this coordinator.
-func (c *coordinator) handleAdmission(call *apiCall) (any, error) {
+func (s *admissionService) handleAdmission(call *apiCall) (any, error) {
 	if call.peer.Replica == 0 {
 		return nil, protocol.NewRefusal(protocol.CodeForbidden, "%s belongs to no replica", call.peer.Name)
 	}
@@ -55,11 +58,11 @@ func (c *coordinator) handleAdmission(call *apiCall) (any, error) {
 		return nil, err
 	}
 	memberCall := &apiCall{request: call.request, peer: identity.Peer{Role: identity.RoleMember, MemberKey: upload.MemberKey}}
-	answer, err := c.authorizeAndServe(memberCall, uploadAccess, func(call *apiCall) (any, error) {
-		return c.admissions.admitUpload(call.request.Context(), call, upload)
+	answer, err := s.authorizer.authorizeAndServe(memberCall, uploadAccess, func(call *apiCall) (any, error) {
+		return s.admitUpload(call.request.Context(), call, upload)
 	})
 	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal && refusal != errInvalidCertificate {
-		c.countAccessRefusal(refusal.Code)
+		s.authorizer.countAccessRefusal(refusal.Code)
 		return placement.Admission{Refusal: refusal}, nil
 	}
 	return answer, err

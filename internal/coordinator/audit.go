@@ -30,9 +30,9 @@ type auditArchive struct {
 }
 
 // archiveAudit moves pending records into a blob, which keeps the replicated state small.
-func (c *coordinator) archiveAudit(ctx context.Context) error {
+func (l *commandLog) archiveAudit(ctx context.Context) error {
 	archive := auditArchive{FormatVersion: auditFormatVersion}
-	c.machine.readState(func(state *round.State) {
+	l.machine.readState(func(state *round.State) {
 		if pending := state.Audit.Pending; len(pending) >= minimumArchiveSize {
 			archive.Records = slices.Clone(pending[:min(len(pending), maximumArchiveSize)])
 		}
@@ -47,24 +47,24 @@ func (c *coordinator) archiveAudit(ctx context.Context) error {
 	command := &round.ArchiveAudit{
 		FirstSequence: archive.Records[0].Sequence, LastSequence: archive.Records[len(archive.Records)-1].Sequence, Digest: digest.ComputeSHA256(content),
 	}
-	_, err = c.log.executeCommand(ctx, &round.Command{ArchiveAudit: command}, replica.Blob{Digest: command.Digest, Content: content})
+	_, err = l.executeCommand(ctx, &round.Command{ArchiveAudit: command}, replica.Blob{Digest: command.Digest, Content: content})
 	return err
 }
 
 // handleAudit returns the next page of records: the rest of one archive, or the pending records.
-func (c *coordinator) handleAudit(call *apiCall) (any, error) {
+func (e *exportService) handleAudit(call *apiCall) (any, error) {
 	text := cmp.Or(call.request.URL.Query().Get("after"), "0")
 	after, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "after is %.40q, expected a sequence number", text)
 	}
-	return c.readAuditPage(call.request.Context(), after, call.request.URL.Query().Has(protocol.QuerySkipLost))
+	return e.readAuditPage(call.request.Context(), after, call.request.URL.Query().Has(protocol.QuerySkipLost))
 }
 
-func (c *coordinator) readAuditPage(ctx context.Context, after uint64, skipsLost bool) ([]protocol.AuditRecord, error) {
+func (e *exportService) readAuditPage(ctx context.Context, after uint64, skipsLost bool) ([]protocol.AuditRecord, error) {
 	page := auditArchive{Records: []protocol.AuditRecord{}}
 	var selected round.AuditArchive
-	c.machine.readState(func(state *round.State) {
+	e.machine.readState(func(state *round.State) {
 		if index := slices.IndexFunc(state.Audit.Archives, func(archive round.AuditArchive) bool { return archive.LastSequence > after }); index >= 0 {
 			selected = state.Audit.Archives[index]
 		} else {
@@ -72,10 +72,10 @@ func (c *coordinator) readAuditPage(ctx context.Context, after uint64, skipsLost
 		}
 	})
 	if name := selected.Digest; !name.IsZero() {
-		content, err := c.node.ReadBlob(ctx, name)
+		content, err := e.node.ReadBlob(ctx, name)
 		switch isLost := errors.Is(err, consensus.ErrNoCopy); {
 		case isLost && skipsLost:
-			return c.readAuditPage(ctx, selected.LastSequence, skipsLost)
+			return e.readAuditPage(ctx, selected.LastSequence, skipsLost)
 		case isLost:
 			return nil, protocol.NewRefusal(protocol.CodeNotFound, "every coordinator has lost blob %s with the audit records %d to %d; "+
 				"see `sparsemerge status`, or read the later records with --after %d", name, selected.FirstSequence, selected.LastSequence, selected.LastSequence)

@@ -1,37 +1,12 @@
 package coordinator
 
 import (
-	"net/http"
 	"sync"
 	"time"
-
-	"sparsemerge/internal/coordinator/round"
-	"sparsemerge/internal/format/digest"
 )
 
 // leaseTimeout ends a lease that its operator no longer renews.
 const leaseTimeout = 5 * time.Minute
-
-// handleLease creates, renews or ends a lease.
-func (c *coordinator) handleLease(call *apiCall) (any, error) {
-	if id := call.request.PathValue("id"); call.request.Method == http.MethodDelete {
-		c.leases.endLease(id)
-	} else if !c.leases.renewLease(id) {
-		c.machine.readState(func(state *round.State) { c.leaseBlobs(id, state) })
-	}
-	return acknowledged, nil
-}
-
-// leaseBlobs adds the blobs and updates of state to a lease. It requires the state's lock, so that no command drops them first.
-func (c *coordinator) leaseBlobs(id string, state *round.State) (updates []digest.Digest) {
-	c.leases.extendLease(id, c.node.GetStore().PinBlobs(state.ListBlobs()...))
-	for _, run := range state.ListCurrentRuns() {
-		names, release := c.payloads.addLease(run)
-		updates = append(updates, names...)
-		c.leases.extendLease(id, release)
-	}
-	return updates
-}
 
 // blobLeases keeps the blobs of backups and exports in progress, which the state may no longer refer to.
 type blobLeases struct {

@@ -23,10 +23,10 @@ func parseQueryInteger(request *http.Request, name string, minimum, maximum int)
 }
 
 // handleWeights streams the newest version from the weights cache, so a response holds the memory of one segment.
-func (c *coordinator) handleWeights(call *apiCall) (any, error) {
+func (d *downloadService) handleWeights(call *apiCall) (any, error) {
 	var id protocol.RunID
 	var start, end int
-	if err := c.readRequestedVersion(call, func(run *round.Run, _ uint32) (err error) {
+	if err := d.readRequestedVersion(call, func(run *round.Run, _ uint32) (err error) {
 		id = run.ID
 		if start, err = parseQueryInteger(call.request, "start", 0, run.ParameterCount-1); err == nil {
 			end, err = parseQueryInteger(call.request, "end", start+1, run.ParameterCount)
@@ -36,13 +36,13 @@ func (c *coordinator) handleWeights(call *apiCall) (any, error) {
 		return nil, err
 	}
 	ctx := call.request.Context()
-	firstVersion, values, err := c.copySegment(ctx, id, start)
+	firstVersion, values, err := d.copySegment(ctx, id, start)
 	if err != nil {
 		return nil, err
 	}
 	call.response.Header().Set("Content-Type", "application/octet-stream")
 	err = binary.Write(call.response, binary.LittleEndian, firstVersion)
-	for version := firstVersion; err == nil && version == firstVersion; version, values, err = c.copySegment(ctx, id, start) {
+	for version := firstVersion; err == nil && version == firstVersion; version, values, err = d.copySegment(ctx, id, start) {
 		segment, writeError := weights.EncodeSegment(values)
 		if start += len(values); writeError == nil {
 			_, writeError = call.response.Write(segment)
@@ -55,10 +55,10 @@ func (c *coordinator) handleWeights(call *apiCall) (any, error) {
 }
 
 // copySegment returns the newest published version's number and its segment at start.
-func (c *coordinator) copySegment(ctx context.Context, id protocol.RunID, start int) (uint32, []float32, error) {
+func (d *downloadService) copySegment(ctx context.Context, id protocol.RunID, start int) (uint32, []float32, error) {
 	for {
-		progress := c.machine.watchProgress()
-		if version, values, err := c.copyPublishedSegment(ctx, id, start); values != nil || err != nil {
+		progress := d.machine.watchProgress()
+		if version, values, err := d.copyPublishedSegment(ctx, id, start); values != nil || err != nil {
 			return version, values, err
 		}
 		select {
@@ -70,34 +70,34 @@ func (c *coordinator) copySegment(ctx context.Context, id protocol.RunID, start 
 }
 
 // copyPublishedSegment returns no values while the cache holds a version that is not published yet.
-func (c *coordinator) copyPublishedSegment(ctx context.Context, id protocol.RunID, start int) (version uint32, values []float32, err error) {
+func (d *downloadService) copyPublishedSegment(ctx context.Context, id protocol.RunID, start int) (version uint32, values []float32, err error) {
 	parameterCount := 0
-	c.machine.readState(func(state *round.State) {
+	d.machine.readState(func(state *round.State) {
 		if run, err := state.FindRun(id); err == nil {
 			version, parameterCount = run.GetVersion(), run.ParameterCount
 		}
 	})
-	cache := c.runs.findWeights(id)
+	cache := d.runs.findWeights(id)
 	if cache == nil {
 		return 0, nil, protocol.NewRefusal(protocol.CodeGone, "the weights of run %s are not in memory; request a download plan", id)
 	}
 	// A client that disconnects must not interrupt a delta, which would invalidate the cache.
 	synchronizeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), viewTimeout)
 	defer cancel()
-	err = cache.readVersion(synchronizeContext, id, parameterCount, version, func(held *model.Model) error {
-		values = slices.Clone(held.Values[start:min(start+weights.SegmentLength, parameterCount)])
+	err = cache.readVersion(synchronizeContext, id, parameterCount, version, func(newest *model.Model) error {
+		values = slices.Clone(newest.Values[start:min(start+weights.SegmentLength, parameterCount)])
 		return nil
 	})
 	return version, values, err
 }
 
 // handleDeltaPrefix answers with the whole delta, which has every prefix.
-func (c *coordinator) handleDeltaPrefix(call *apiCall) (any, error) {
-	if err := c.readRequestedVersion(call, func(run *round.Run, _ uint32) error {
+func (d *downloadService) handleDeltaPrefix(call *apiCall) (any, error) {
+	if err := d.readRequestedVersion(call, func(run *round.Run, _ uint32) error {
 		_, err := parseQueryInteger(call.request, "length", 1, run.ParameterCount)
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	return c.handleDelta(call)
+	return d.handleDelta(call)
 }

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/client"
@@ -41,28 +40,21 @@ type Config struct {
 // coordinator connects the parts of a replica. Each of them has only the parts that it uses.
 type coordinator struct {
 	Config
-	machine    *machine
-	node       *replica.Node
-	log        *commandLog
-	peers      *peerSet
-	keys       *keyring
-	versions   *versionSource
-	refusals   *refusalLog
-	admissions *admissionService
-	results    *resultService
-	runs       *runSupervisor
-	pool       *mergepool.Pool
-	worker     *merging.Worker
-	caches     *cacheOrigin
-	store      *store.Store
-	intake     *store.Intake
-	stores     *stores.Supervisor
-	payloads   *payloadReader
-
-	requestDurations *prometheus.HistogramVec
-	members          memberTracker
-	leases           blobLeases
-	stagedPins       stagedPins
+	machine  *machine
+	node     *replica.Node
+	log      *commandLog
+	peers    *peerSet
+	keys     *keyring
+	versions *versionSource
+	refusals *refusalLog
+	results  *resultService
+	runs     *runSupervisor
+	pool     *mergepool.Pool
+	worker   *merging.Worker
+	caches   *cacheOrigin
+	store    *store.Store
+	stores   *stores.Supervisor
+	payloads *payloadReader
 }
 
 // RunService serves one replica until ctx ends or the replica fails.
@@ -104,9 +96,7 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 	if name, expected := settings.Credentials.Name, identity.FormatNodeName(identity.RoleCoordinator, settings.Node.ID); name != expected {
 		return nil, fmt.Errorf("%s has the certificate of %s, expected that of %s; copy it from the cluster directory", identity.IdentityFile, name, expected)
 	}
-	c = &coordinator{
-		Config: settings, machine: newMachine(settings.Credentials.CommitRevocations), requestDurations: newRequestDurations(),
-	}
+	c = &coordinator{Config: settings, machine: newMachine(settings.Credentials.CommitRevocations)}
 	c.peers = &peerSet{ownID: c.Node.ID, client: c.newHTTPClient(identity.RoleCoordinator), contacts: &contactTracker{machine: c.machine}}
 	c.node, err = replica.OpenNode(replica.Config{
 		ID: c.Node.ID, Peers: c.Node.Coordinators, Join: c.Node.Join, ClusterID: c.Credentials.AuthorityDigest.String(),
@@ -121,8 +111,7 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 	c.peers.node = c.node
 	c.log = &commandLog{machine: c.machine, node: c.node, peers: c.peers}
 	c.keys = &keyring{credentials: c.Credentials, directory: filepath.Join(c.Node.DataDirectory, signingKeyDirectory), machine: c.machine, peers: c.peers}
-	c.versions, c.refusals = &versionSource{machine: c.machine, node: c.node}, &refusalLog{log: c.log}
-	c.admissions = &admissionService{machine: c.machine, log: c.log, keys: c.keys, versions: c.versions, refusals: c.refusals}
+	c.versions, c.refusals = &versionSource{machine: c.machine, node: c.node, log: c.log}, &refusalLog{log: c.log}
 	c.results = &resultService{machine: c.machine, log: c.log, peers: c.peers}
 	if c.versions.manifests, err = manifests.NewStore(c.node, c.node.GetStore().GetSize); err != nil {
 		return nil, err
@@ -156,7 +145,24 @@ func (c *coordinator) openStore() (err error) {
 		Client: peers,
 	})
 	c.worker = &merging.Worker{Name: c.Credentials.Name, Client: peers, OpenPayload: c.store.OpenPayload}
-	c.payloads.local, c.intake = c.store, store.NewIntake(c.store)
+	c.payloads.local = c.store
 	c.stores = c.newStoreSupervisor()
 	return err
+}
+
+// listTasks returns the tasks of the whole cluster. Those of a run are in runService.
+func (c *coordinator) listTasks() []task {
+	return []task{
+		{name: "probe quorum", step: c.log.probeQuorum, getInterval: func() time.Duration { return quorumProbeInterval }},
+		{name: "count refusals", step: c.refusals.flushCounts, getInterval: func() time.Duration { return countFlushInterval }},
+		newMembershipTask(c.machine, c.peers),
+		c.newStoreTask(),
+		{name: "request signing key", step: c.keys.requestSigningKey, followsProgress: true},
+		{name: "supervise runs", step: c.runs.superviseRuns, followsProgress: true},
+		{name: "record selection", isLeaderOnly: true, step: c.results.recordSelections, followsProgress: true, events: c.machine.evaluations},
+		{name: "upgrade state", isLeaderOnly: true, step: c.log.upgradeState, followsProgress: true},
+		{name: "revoke retired replicas", isLeaderOnly: true, step: c.revokeRetiredReplicas, followsProgress: true},
+		{name: "archive audit log", isLeaderOnly: true, step: c.log.archiveAudit},
+		{name: "archive manifests", isLeaderOnly: true, step: c.versions.archiveManifests},
+	}
 }

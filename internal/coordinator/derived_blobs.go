@@ -159,11 +159,11 @@ func (f *versionFollower) isProposable(state *round.State, built *derivedBlobs) 
 func (f *versionFollower) advanceWeights(ctx context.Context, parameterCount int, version uint32, due []*derivation) error {
 	var start time.Time
 	var buildErrors []error
-	err := f.weights.readVersion(ctx, f.run.id, parameterCount, version, func(held *model.Model) error {
+	err := f.weights.readVersion(ctx, f.run.id, parameterCount, version, func(newest *model.Model) error {
 		start = time.Now()
 		for _, kind := range due {
 			kind.built = &derivedBlobs{node: f.log.node}
-			buildErrors = append(buildErrors, kind.build(ctx, kind.built, held))
+			buildErrors = append(buildErrors, kind.build(ctx, kind.built, newest))
 		}
 		return nil
 	})

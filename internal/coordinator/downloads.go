@@ -13,24 +13,20 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/wait"
+	"sparsemerge/internal/replica"
 )
 
-// checkRunAccess refuses a member's request whose path names a run that does not include it, or a restored run.
-// The backup may predate versions and receipts that the member has seen.
-func checkRunAccess(state *round.State, call *apiCall) error {
-	id, _ := call.parseRun()
-	switch run, err := state.FindRun(id); {
-	case err != nil: // The route's handler refuses a malformed or unknown id.
-	case run.Ending == protocol.RunRestored:
-		return protocol.NewRefusal(protocol.CodeNotFound, "run %s ended when the cluster was restored from a backup", id)
-	case !run.IncludesMember(call.member):
-		return protocol.NewRefusal(protocol.CodeForbidden, "run %s does not include member %d", id, call.member)
-	}
-	return nil
+// downloadService serves the runs' specifications, manifests and versions.
+type downloadService struct {
+	machine  *machine
+	node     *replica.Node
+	keys     *keyring
+	versions *versionSource
+	runs     *runSupervisor
 }
 
 // readRequestedVersion passes the run and the published version in the path to visit.
-func (c *coordinator) readRequestedVersion(call *apiCall, visit func(run *round.Run, version uint32) error) error {
+func (d *downloadService) readRequestedVersion(call *apiCall, visit func(run *round.Run, version uint32) error) error {
 	id, err := call.parseRun()
 	if err != nil {
 		return err
@@ -41,7 +37,7 @@ func (c *coordinator) readRequestedVersion(call *apiCall, visit func(run *round.
 			return err
 		}
 	}
-	return c.machine.readRun(id, func(run *round.Run) error {
+	return d.machine.readRun(id, func(run *round.Run) error {
 		if err := run.CheckPublished(version); err != nil {
 			return err
 		}
@@ -50,9 +46,9 @@ func (c *coordinator) readRequestedVersion(call *apiCall, visit func(run *round.
 }
 
 // serveVersionBlob serves the blob that find selects. A zero digest means that it is not retained.
-func (c *coordinator) serveVersionBlob(call *apiCall, kind string, find func(run *round.Run, version uint32) digest.Digest) (any, error) {
+func (d *downloadService) serveVersionBlob(call *apiCall, kind string, find func(run *round.Run, version uint32) digest.Digest) (any, error) {
 	var name digest.Digest
-	err := c.readRequestedVersion(call, func(run *round.Run, version uint32) error {
+	err := d.readRequestedVersion(call, func(run *round.Run, version uint32) error {
 		if name = find(run, version); name.IsZero() {
 			return protocol.NewRefusal(protocol.CodeGone, "version %d has no retained %s; request a download plan", version, kind)
 		}
@@ -61,12 +57,12 @@ func (c *coordinator) serveVersionBlob(call *apiCall, kind string, find func(run
 	if err != nil {
 		return nil, err
 	}
-	return nil, c.serveBlob(call, name)
+	return nil, serveBlob(d.node, call, name)
 }
 
 // serveBlob keeps the file open while it is sent, so retention cannot cut a download short.
-func (c *coordinator) serveBlob(call *apiCall, name digest.Digest) error {
-	file, err := c.node.OpenBlob(call.request.Context(), name)
+func serveBlob(node *replica.Node, call *apiCall, name digest.Digest) error {
+	file, err := node.OpenBlob(call.request.Context(), name)
 	if err != nil {
 		return err
 	}
@@ -81,21 +77,21 @@ func serveContent(call *apiCall, name digest.Digest, content io.ReadSeeker) {
 	http.ServeContent(call.response, call.request, "", time.Time{}, content)
 }
 
-func (c *coordinator) handleSpecification(call *apiCall) (any, error) {
-	return c.serveVersionBlob(call, "specification", func(run *round.Run, _ uint32) digest.Digest { return run.Specification })
+func (d *downloadService) handleSpecification(call *apiCall) (any, error) {
+	return d.serveVersionBlob(call, "specification", func(run *round.Run, _ uint32) digest.Digest { return run.Specification })
 }
 
 // handleManifest gives a member only its excerpt of a manifest that lists updates.
-func (c *coordinator) handleManifest(call *apiCall) (any, error) {
+func (d *downloadService) handleManifest(call *apiCall) (any, error) {
 	var id protocol.RunID
 	var version uint32
-	if err := c.readRequestedVersion(call, func(run *round.Run, requested uint32) error {
+	if err := d.readRequestedVersion(call, func(run *round.Run, requested uint32) error {
 		id, version = run.ID, requested
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	stored, err := c.versions.readManifest(call.request.Context(), id, version)
+	stored, err := d.versions.readManifest(call.request.Context(), id, version)
 	if err != nil {
 		return nil, err
 	}
@@ -103,23 +99,23 @@ func (c *coordinator) handleManifest(call *apiCall) (any, error) {
 		serveContent(call, stored.Digest, bytes.NewReader(stored.Content))
 		return nil, nil
 	}
-	return c.keys.signExcerpt(stored, call.member)
+	return d.keys.signExcerpt(stored, call.member)
 }
 
-func (c *coordinator) handleDelta(call *apiCall) (any, error) {
-	return c.serveVersionBlob(call, "delta", func(run *round.Run, version uint32) digest.Digest { return run.Retained.Deltas[version].Digest })
+func (d *downloadService) handleDelta(call *apiCall) (any, error) {
+	return d.serveVersionBlob(call, "delta", func(run *round.Run, version uint32) digest.Digest { return run.Retained.Deltas[version].Digest })
 }
 
-func (c *coordinator) handleCheckpoint(call *apiCall) (any, error) {
-	return c.serveVersionBlob(call, "checkpoint", func(run *round.Run, version uint32) digest.Digest {
+func (d *downloadService) handleCheckpoint(call *apiCall) (any, error) {
+	return d.serveVersionBlob(call, "checkpoint", func(run *round.Run, version uint32) digest.Digest {
 		return run.Retained.Checkpoints[version].Digest
 	})
 }
 
 // handleDownload serves only the blobs that the run lists for download. A member also knows the digests of manifests and updates.
-func (c *coordinator) handleDownload(call *apiCall) (any, error) {
+func (d *downloadService) handleDownload(call *apiCall) (any, error) {
 	var blob protocol.BlobReference
-	if err := c.readRequestedVersion(call, func(run *round.Run, _ uint32) error {
+	if err := d.readRequestedVersion(call, func(run *round.Run, _ uint32) error {
 		for _, blob = range run.ListDownloads() {
 			if blob.Digest.String() == call.request.PathValue("digest") {
 				return nil
@@ -129,7 +125,7 @@ func (c *coordinator) handleDownload(call *apiCall) (any, error) {
 	}); err != nil {
 		return nil, err
 	}
-	return nil, c.serveBlob(call, blob.Digest)
+	return nil, serveBlob(d.node, call, blob.Digest)
 }
 
 // parseHeldVersion returns nil if the query does not name a version that the client holds.
@@ -143,13 +139,13 @@ func parseHeldVersion(query url.Values) (*uint32, error) {
 	return &version, err
 }
 
-func (c *coordinator) handlePreviewPlan(call *apiCall) (any, error) {
+func (d *downloadService) handlePreviewPlan(call *apiCall) (any, error) {
 	from, err := parseHeldVersion(call.request.URL.Query())
 	if err != nil {
 		return nil, err
 	}
 	var step protocol.PreviewStep
-	err = c.readRequestedVersion(call, func(run *round.Run, _ uint32) (err error) {
+	err = d.readRequestedVersion(call, func(run *round.Run, _ uint32) (err error) {
 		step, err = run.PlanPreviewStep(from)
 		return err
 	})
@@ -157,7 +153,7 @@ func (c *coordinator) handlePreviewPlan(call *apiCall) (any, error) {
 }
 
 // handlePlan waits for the compressed checkpoint of a run that has just finished, because all members then ask for it.
-func (c *coordinator) handlePlan(call *apiCall) (any, error) {
+func (d *downloadService) handlePlan(call *apiCall) (any, error) {
 	query := call.request.URL.Query()
 	from, err := parseHeldVersion(query)
 	if err != nil {
@@ -167,7 +163,7 @@ func (c *coordinator) handlePlan(call *apiCall) (any, error) {
 	defer cancel()
 	for {
 		plan, isPending := protocol.DownloadPlan{}, false
-		err := c.readRequestedVersion(call, func(run *round.Run, version uint32) (err error) {
+		err := d.readRequestedVersion(call, func(run *round.Run, version uint32) (err error) {
 			if query.Has(protocol.QueryCompressed) {
 				plan, err = run.PlanCompressedDownload(version, from)
 				isPending = run.IsCompressedCheckpointDue() && version == run.GetVersion() && plan.Checkpoint.Size > 0
@@ -180,4 +176,18 @@ func (c *coordinator) handlePlan(call *apiCall) (any, error) {
 			return plan, err
 		}
 	}
+}
+
+func (d *downloadService) handleCoordinateMap(call *apiCall) (any, error) {
+	var name digest.Digest
+	err := d.readRequestedVersion(call, func(run *round.Run, _ uint32) error {
+		if name = run.CoordinateMap; name.IsZero() {
+			return protocol.NewRefusal(protocol.CodeNotFound, "run %s has no coordinate map", run.ID)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return nil, serveBlob(d.node, call, name)
 }

@@ -3,38 +3,53 @@ package coordinator
 import (
 	"encoding/json"
 	"errors"
+	"strconv"
 
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/replica"
 )
 
+// operatorService turns the operator's requests into commands.
+type operatorService struct {
+	credentials *identity.Credentials
+	machine     *machine
+	node        *replica.Node
+	log         *commandLog
+	peers       *peerSet
+	keys        *keyring
+	versions    *versionSource
+	results     *resultService
+	stagedPins  stagedPins
+}
+
 // executeOperatorCommand executes command at most once per idempotency key.
-func (c *coordinator) executeOperatorCommand(call *apiCall, command *round.Command, blobs ...replica.Blob) (_ any, err error) {
+func (o *operatorService) executeOperatorCommand(call *apiCall, command *round.Command, blobs ...replica.Blob) (_ any, err error) {
 	if command.Number, err = call.parseCommandNumber(); err != nil {
 		return nil, err
 	}
 	command.IdempotencyKey = call.request.Header.Get(protocol.HeaderIdempotencyKey)
-	_, err = c.log.executeCommand(call.request.Context(), command, blobs...)
+	_, err = o.log.executeCommand(call.request.Context(), command, blobs...)
 	if err == nil { // Otherwise the operator may repeat the command.
 		for _, staged := range blobs {
-			c.stagedPins.releasePin(staged.Digest)
+			o.stagedPins.releasePin(staged.Digest)
 		}
 	}
 	return acknowledged, err
 }
 
-func (c *coordinator) handleControlRun(call *apiCall) (any, error) {
+func (o *operatorService) handleControlRun(call *apiCall) (any, error) {
 	var control protocol.RunControl
 	run, err := call.readRunRequest(&control)
 	if err != nil {
 		return nil, err
 	}
-	return c.executeOperatorCommand(call, &round.Command{ControlRun: &round.ControlRun{Run: run, Action: control.Action}})
+	return o.executeOperatorCommand(call, &round.Command{ControlRun: &round.ControlRun{Run: run, Action: control.Action}})
 }
 
-func (c *coordinator) handleUpdateRun(call *apiCall) (_ any, err error) {
+func (o *operatorService) handleUpdateRun(call *apiCall) (_ any, err error) {
 	var command round.UpdateRun
 	if command.Run, err = call.readRunRequest(&command.Update); err != nil {
 		return nil, err
@@ -42,38 +57,38 @@ func (c *coordinator) handleUpdateRun(call *apiCall) (_ any, err error) {
 	if err := command.Update.Settings.ValidateFields(); err != nil {
 		return nil, err
 	}
-	return c.executeOperatorCommand(call, &round.Command{UpdateRun: &command})
+	return o.executeOperatorCommand(call, &round.Command{UpdateRun: &command})
 }
 
-func (c *coordinator) handleInvite(call *apiCall) (any, error) {
+func (o *operatorService) handleInvite(call *apiCall) (any, error) {
 	var invite round.Invite
 	if err := call.readJSON(&invite.Invitations); err != nil {
 		return nil, err
 	}
-	return c.executeOperatorCommand(call, &round.Command{Invite: &invite})
+	return o.executeOperatorCommand(call, &round.Command{Invite: &invite})
 }
 
-func (c *coordinator) handleChangeMember(call *apiCall) (any, error) {
+func (o *operatorService) handleChangeMember(call *apiCall) (any, error) {
 	var change round.ChangeMember
 	if err := call.readJSON(&change); err != nil {
 		return nil, err
 	}
-	return c.executeOperatorCommand(call, &round.Command{ChangeMember: &change})
+	return o.executeOperatorCommand(call, &round.Command{ChangeMember: &change})
 }
 
-func (c *coordinator) handleReplaceReplica(call *apiCall) (any, error) {
+func (o *operatorService) handleReplaceReplica(call *apiCall) (any, error) {
 	var replacement protocol.ReplicaReplacement
 	if err := call.readJSON(&replacement); err != nil {
 		return nil, err
 	}
-	err := c.node.ReplaceVoter(call.request.Context(), replacement.OldID, replacement.NewID, replacement.Address)
+	err := o.node.ReplaceVoter(call.request.Context(), replacement.OldID, replacement.NewID, replacement.Address)
 	if errors.Is(err, replica.ErrInvalidReplacement) {
 		return nil, protocol.NewRefusal(protocol.CodeConflict, "%v", err)
 	}
 	return acknowledged, err
 }
 
-func (c *coordinator) handleOverrideRecovery(call *apiCall) (any, error) {
+func (o *operatorService) handleOverrideRecovery(call *apiCall) (any, error) {
 	if call.peer.Name != identity.OverrideName {
 		return nil, protocol.NewRefusal(protocol.CodeForbidden,
 			"a recovering coordinator cannot check certificate %q for revocation; run `sparsemerge cluster override-recovery` with authority/ in the cluster directory", call.peer.Name)
@@ -84,10 +99,40 @@ func (c *coordinator) handleOverrideRecovery(call *apiCall) (any, error) {
 		if err := json.Unmarshal([]byte(header), &revocations); err != nil {
 			return nil, protocol.NewRefusal(protocol.CodeMalformed, "header %s: %v", protocol.HeaderRevocations, err)
 		}
-		c.Credentials.AddRevocations(revocations)
+		o.credentials.AddRevocations(revocations)
 	}
-	if err := c.node.OverrideRecovery(); err != nil {
+	if err := o.node.OverrideRecovery(); err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeConflict, "%v", err)
 	}
 	return acknowledged, nil
+}
+
+func (o *operatorService) handleCommandCount(*apiCall) (any, error) {
+	var count uint64
+	o.machine.readState(func(state *round.State) { count = state.CommandCount })
+	return count, nil
+}
+
+// parseCommandNumber returns the successor of protocol.QueryCommandCount, or 0 if the request has none.
+func (a *apiCall) parseCommandNumber() (uint64, error) {
+	query := a.request.URL.Query()
+	if !query.Has(protocol.QueryCommandCount) {
+		return 0, nil
+	}
+	count, err := strconv.ParseUint(query.Get(protocol.QueryCommandCount), 10, 63)
+	if err != nil {
+		return 0, protocol.NewRefusal(protocol.CodeMalformed, "%s: %v", protocol.QueryCommandCount, err)
+	}
+	return count + 1, nil
+}
+
+// handleDrainStore marks an aggregator's store as leaving. It does nothing for any other name.
+func (o *operatorService) handleDrainStore(call *apiCall) (any, error) {
+	var directory placement.Directory
+	o.machine.readState(func(state *round.State) { directory = state.Stores })
+	listed, isFound := directory.FindStore(call.request.PathValue("name"))
+	if !isFound || listed.IsLeaving || listed.IsCoordinator() {
+		return acknowledged, nil
+	}
+	return o.log.executeRequest(call, &round.Command{SetStores: &round.SetStores{Directory: directory.PlanRemoval(listed.Name)}})
 }

@@ -15,18 +15,15 @@ func isReplica(credentials *identity.Credentials, connection *tls.ConnectionStat
 	return peer.Role == identity.RoleCoordinator && peer.Name == identity.FormatNodeName(peer.Role, id)
 }
 
-func (c *coordinator) getRevocations() (revocations protocol.Revocations) {
-	c.machine.readState(func(state *round.State) { revocations, _ = state.Revocations.ComputeUnion(nil) })
-	return revocations
-}
-
-func (c *coordinator) handleGetRevocations(*apiCall) (any, error) {
-	return c.getRevocations(), nil
+func (o *operatorService) handleGetRevocations(*apiCall) (any, error) {
+	var revocations protocol.Revocations
+	o.machine.readState(func(state *round.State) { revocations, _ = state.Revocations.ComputeUnion(nil) })
+	return revocations, nil
 }
 
 // handleAddRevocations refuses a cutoff that would also revoke the caller or later renewals, so the holder of an older
 // operator certificate cannot revoke a newer one.
-func (c *coordinator) handleAddRevocations(call *apiCall) (any, error) {
+func (o *operatorService) handleAddRevocations(call *apiCall) (any, error) {
 	var revocations protocol.Revocations
 	if err := call.readJSON(&revocations); err != nil {
 		return nil, err
@@ -39,12 +36,12 @@ func (c *coordinator) handleAddRevocations(call *apiCall) (any, error) {
 			return nil, protocol.NewRefusal(protocol.CodeMalformed, "the cutoff of %q is %s, expected at most the current time %s; check the clocks", name, cutoff, now)
 		}
 	}
-	return c.executeOperatorCommand(call, &round.Command{RevokeCertificates: &round.RevokeCertificates{Revocations: revocations}})
+	return o.executeOperatorCommand(call, &round.Command{RevokeCertificates: &round.RevokeCertificates{Revocations: revocations}})
 }
 
 // listUnrevokedIDs returns those of retiredIDs whose revocation is due.
-func (c *coordinator) listUnrevokedIDs(retiredIDs []uint64) (ids []uint64) {
-	c.machine.readState(func(state *round.State) {
+func (m *machine) listUnrevokedIDs(retiredIDs []uint64) (ids []uint64) {
+	m.readState(func(state *round.State) {
 		for _, id := range retiredIDs {
 			if name := identity.FormatNodeName(identity.RoleCoordinator, id); state.Revocations[name].Before(identity.PermanentCutoff) {
 				ids = append(ids, id)
@@ -65,7 +62,7 @@ func (c *coordinator) revokeRetiredReplicas(ctx context.Context) error {
 			}
 		}
 	})
-	for _, id := range c.listUnrevokedIDs(c.node.GetStatus().RetiredIDs) {
+	for _, id := range c.machine.listUnrevokedIDs(c.node.GetStatus().RetiredIDs) {
 		// With one replica, the learner of a cancelled replacement has the only copy of its payloads until it is drained.
 		name, directory := identity.FormatNodeName(identity.RoleCoordinator, id), c.stores.GetDirectory()
 		if listed, _ := directory.FindStore(name); directory.ReplicaCount > 1 || directory.CanRetire(name) || listed.IsUnavailable {

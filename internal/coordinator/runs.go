@@ -17,7 +17,7 @@ import (
 	"sparsemerge/internal/learning/recipe"
 )
 
-func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
+func (o *operatorService) handleCreateRun(call *apiCall) (any, error) {
 	ctx := call.request.Context()
 	var request protocol.RunRequest
 	if err := call.readJSON(&request); err != nil {
@@ -29,22 +29,22 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 	if err := request.ValidateFields(); err != nil {
 		return nil, err
 	}
-	blobs, release, err := c.pinStagedBlobs(request.Specification, request.Checkpoint)
+	blobs, release, err := o.pinStagedBlobs(request.Specification, request.Checkpoint)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	specification, subject, err := c.readSpecification(ctx, request.Specification)
+	specification, subject, err := o.readSpecification(ctx, request.Specification)
 	if err != nil {
 		return nil, err
 	}
 	if specification.HasCoordinateMap() {
-		coordinateMap, release, err := c.pinStagedBlobs(specification.CoordinateMap.Digest)
+		coordinateMap, release, err := o.pinStagedBlobs(specification.CoordinateMap.Digest)
 		if err != nil {
 			return nil, err
 		}
 		defer release()
-		if size := c.node.GetStore().GetSize(specification.CoordinateMap.Digest); size != specification.CoordinateMap.Size {
+		if size := o.node.GetStore().GetSize(specification.CoordinateMap.Digest); size != specification.CoordinateMap.Size {
 			return nil, protocol.NewRefusal(protocol.CodeMalformed,
 				"the coordinate map has %d bytes, but the specification states %d", size, specification.CoordinateMap.Size)
 		}
@@ -54,7 +54,7 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 	if err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "specification: %v", err)
 	}
-	values, err := c.readInitialValues(ctx, request.Checkpoint, specification.ParameterCount)
+	values, err := o.readInitialValues(ctx, request.Checkpoint, specification.ParameterCount)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 		FormatVersion: protocol.ManifestFormatVersion, Run: request.Run, Specification: request.Specification,
 		Weights: weights.ComputeDigest(partitioning, values), Scale: 1, Updates: []protocol.SavedUpdate{},
 	}
-	signed, keyEpoch, err := c.keys.signManifest(manifest)
+	signed, keyEpoch, err := o.keys.signManifest(manifest)
 	if err != nil {
 		return nil, err
 	}
@@ -75,23 +75,23 @@ func (c *coordinator) handleCreateRun(call *apiCall) (any, error) {
 		Manifest: signed.Digest, Recipe: recipe.CreateState(values, shapes, specification.HasCoordinateMap()),
 		CoordinateMap: specification.CoordinateMap.Digest, CoordinateMapSize: specification.CoordinateMap.Size,
 	}
-	derived := &derivedBlobs{node: c.node}
+	derived := &derivedBlobs{node: o.node}
 	defer derived.releaseBlobs()
 	derived.storeBlob(&create.Compressed, func(writer io.Writer) error { return weights.WriteCompressedCheckpoint(writer, values) })
 	if err := derived.syncs.Wait(); err != nil {
 		return nil, err
 	}
 	debug.FreeOSMemory() // The weights cache is about to allocate as much as values took.
-	if err := c.waitForReplacedResult(ctx, request); err != nil {
+	if err := o.waitForReplacedResult(ctx, request); err != nil {
 		return nil, err
 	}
-	return c.executeOperatorCommand(call, &round.Command{CreateRun: create, KeyEpoch: keyEpoch}, append(blobs, signed, derived.listBlobs()[0])...)
+	return o.executeOperatorCommand(call, &round.Command{CreateRun: create, KeyEpoch: keyEpoch}, append(blobs, signed, derived.listBlobs()[0])...)
 }
 
 // waitForReplacedResult waits for the result of the run that request replaces, because that ends its evaluations.
-func (c *coordinator) waitForReplacedResult(ctx context.Context, request protocol.RunRequest) error {
+func (o *operatorService) waitForReplacedResult(ctx context.Context, request protocol.RunRequest) error {
 	var pending protocol.RunID
-	c.machine.readState(func(state *round.State) {
+	o.machine.readState(func(state *round.State) {
 		if run, _ := state.FindReplacedRun(request); run != nil && run.ID != request.Run && isResultPending(run) {
 			pending = run.ID
 		}
@@ -99,12 +99,12 @@ func (c *coordinator) waitForReplacedResult(ctx context.Context, request protoco
 	if pending.IsZero() {
 		return nil
 	}
-	return c.results.waitForResult(ctx, pending)
+	return o.results.waitForResult(ctx, pending)
 }
 
 // readSpecification returns a validated specification.
-func (c *coordinator) readSpecification(ctx context.Context, name digest.Digest) (specification protocol.Specification, subject protocol.Subject, _ error) {
-	content, err := c.node.ReadBlob(ctx, name)
+func (o *operatorService) readSpecification(ctx context.Context, name digest.Digest) (specification protocol.Specification, subject protocol.Subject, _ error) {
+	content, err := o.node.ReadBlob(ctx, name)
 	if err != nil {
 		return specification, subject, err
 	}
@@ -116,8 +116,8 @@ func (c *coordinator) readSpecification(ctx context.Context, name digest.Digest)
 }
 
 // readInitialValues returns the validated content of a staged checkpoint.
-func (c *coordinator) readInitialValues(ctx context.Context, name digest.Digest, parameterCount int) ([]float32, error) {
-	file, err := c.node.OpenBlob(ctx, name)
+func (o *operatorService) readInitialValues(ctx context.Context, name digest.Digest, parameterCount int) ([]float32, error) {
+	file, err := o.node.OpenBlob(ctx, name)
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 type versionSource struct {
 	machine   *machine
 	node      *replica.Node
+	log       *commandLog
 	manifests *manifests.Store
 }
 
@@ -50,4 +51,33 @@ func (s *versionSource) OpenDelta(ctx context.Context, manifest protocol.Manifes
 
 func (s *versionSource) OpenCheckpoint(ctx context.Context, _ protocol.RunID, plan protocol.DownloadPlan) (io.ReadCloser, error) {
 	return s.node.OpenBlob(ctx, plan.Checkpoint.Digest)
+}
+
+// archiveManifests commits every archive that is due. An upgraded or restored run can have many.
+func (s *versionSource) archiveManifests(ctx context.Context) (err error) {
+	for err == nil {
+		var command round.ArchiveManifests
+		var names []digest.Digest
+		s.machine.readState(func(state *round.State) {
+			for _, run := range state.Runs {
+				if names = s.manifests.SelectDueManifests(run); names != nil {
+					command.Run, command.FirstVersion = run.ID, run.GetArchivedManifestCount()
+					return
+				}
+			}
+		})
+		if names == nil {
+			return nil
+		}
+		var content []byte
+		if command.ManifestBlob, content, err = s.manifests.BuildArchive(ctx, command.FirstVersion, names); err != nil {
+			return err
+		}
+		var blobs []replica.Blob
+		if command.IsArchive() {
+			blobs = append(blobs, replica.Blob{Digest: command.Digest, Content: content})
+		}
+		_, err = s.log.executeCommand(ctx, &round.Command{ArchiveManifests: &command}, blobs...)
+	}
+	return err
 }

@@ -9,43 +9,64 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/coordinator/mergepool"
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/coordinator/stores"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/monitoring"
+	"sparsemerge/internal/replica"
+	"sparsemerge/internal/store"
 )
 
 const peerReportTimeout = time.Second
 
+// statusService reports on the replica, and on the cluster.
+type statusService struct {
+	Config
+	machine  *machine
+	node     *replica.Node
+	log      *commandLog
+	peers    *peerSet
+	keys     *keyring
+	members  *memberTracker
+	pool     *mergepool.Pool
+	ownStore *store.Store
+	stores   *stores.Supervisor
+}
+
 // getReport returns what this replica knows without a quorum.
-func (c *coordinator) getReport() protocol.ReplicaReport {
-	status := c.node.GetStatus()
+func (s *statusService) getReport() protocol.ReplicaReport {
+	status := s.node.GetStatus()
 	report := protocol.ReplicaReport{
 		Replica: protocol.ReplicaStatus{
-			ID: status.ID, Address: c.Node.Address, Role: status.Role, Leader: status.Leader, Term: status.Term,
+			ID: status.ID, Address: s.Node.Address, Role: status.Role, Leader: status.Leader, Term: status.Term,
 			CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, Recovering: status.Recovering,
-			AwaitedPeers: status.AwaitedPeers, DiskError: status.DiskError, CertificateExpiry: c.Credentials.GetExpiry(),
-			MissingBlobCount: status.MissingBlobCount, LostBlobCount: status.LostBlobCount, UnrevokedIDs: c.listUnrevokedIDs(status.RetiredIDs),
-			FailingSources: status.FailingSources, AwaitsUpgrade: !c.machine.isUpgraded(), IsAwaitingSigningKey: c.keys.isAwaitingSigningKey(),
+			AwaitedPeers: status.AwaitedPeers, DiskError: status.DiskError, CertificateExpiry: s.Credentials.GetExpiry(),
+			MissingBlobCount: status.MissingBlobCount, LostBlobCount: status.LostBlobCount, UnrevokedIDs: s.machine.listUnrevokedIDs(status.RetiredIDs),
+			FailingSources: status.FailingSources, AwaitsUpgrade: !s.machine.isUpgraded(), IsAwaitingSigningKey: s.keys.isAwaitingSigningKey(),
 		},
-		Aggregators: c.pool.ListAggregators(),
+		Aggregators: s.pool.ListAggregators(),
 	}
-	report.ContactSeconds = c.members.getContactSeconds()
+	report.ContactSeconds = s.members.getContactSeconds()
 	return report
 }
 
 // collectReports asks every replica about itself, and about its links to the others.
-func (c *coordinator) collectReports(ctx context.Context) []protocol.ReplicaReport {
-	voters := c.node.GetStatus().Voters
+func (s *statusService) collectReports(ctx context.Context) []protocol.ReplicaReport {
+	voters := s.node.GetStatus().Voters
 	reports, unreachableIDs := make([]protocol.ReplicaReport, len(voters)), make([][]uint64, len(voters))
 	var group sync.WaitGroup
 	for index, voter := range voters {
-		if voter.ID == c.Node.ID {
-			reports[index] = c.getReport()
+		if voter.ID == s.Node.ID {
+			reports[index] = s.getReport()
 			continue
 		}
 		group.Go(func() {
 			var err error
-			if reports[index], unreachableIDs[index], err = c.fetchReport(ctx, voter.Address); err != nil {
+			if reports[index], unreachableIDs[index], err = s.fetchReport(ctx, voter.Address); err != nil {
 				reports[index].Replica = protocol.ReplicaStatus{ID: voter.ID, Address: voter.Address, Error: err.Error()}
 			}
 		})
@@ -63,15 +84,15 @@ func (c *coordinator) collectReports(ctx context.Context) []protocol.ReplicaRepo
 	return reports
 }
 
-func (c *coordinator) fetchReport(ctx context.Context, address string) (report protocol.ReplicaReport, unreachableIDs []uint64, err error) {
+func (s *statusService) fetchReport(ctx context.Context, address string) (report protocol.ReplicaReport, unreachableIDs []uint64, err error) {
 	reportContext, cancel := context.WithTimeout(ctx, peerReportTimeout)
 	defer cancel()
-	if report, err = client.NewClient(client.Config{HTTP: c.peers.client}).GetReplicaReport(reportContext, address); err != nil {
+	if report, err = client.NewClient(client.Config{HTTP: s.peers.client}).GetReplicaReport(reportContext, address); err != nil {
 		return report, nil, err
 	}
 	linkContext, cancel := context.WithTimeout(ctx, peerReportTimeout+peerQueryTimeout)
 	defer cancel()
-	err = c.peers.callPeer(linkContext, address, routeUnreachablePeers, nil, &unreachableIDs)
+	err = s.peers.callPeer(linkContext, address, routeUnreachablePeers, nil, &unreachableIDs)
 	return report, unreachableIDs, err
 }
 
@@ -90,11 +111,11 @@ func markMissingHeartbeats(aggregators []protocol.AggregatorStatus, reports []pr
 }
 
 // handleStatus combines the local state with the replicas' reports.
-func (c *coordinator) handleStatus(call *apiCall) (_ any, err error) {
+func (s *statusService) handleStatus(call *apiCall) (_ any, err error) {
 	ctx := call.request.Context()
 	var selected protocol.RunID
 	query := url.Values{queryNotes: {""}}
-	c.machine.readState(func(state *round.State) {
+	s.machine.readState(func(state *round.State) {
 		var run *round.Run
 		if run, err = state.SelectRun(call.request.URL.Query().Get(protocol.ParameterRun)); run != nil {
 			selected, query[protocol.ParameterExperiment] = run.ID, []string{run.Experiment}
@@ -105,17 +126,17 @@ func (c *coordinator) handleStatus(call *apiCall) (_ any, err error) {
 	}
 	var peers []peerResponse
 	var group sync.WaitGroup
-	group.Go(func() { peers = c.peers.queryPeers(ctx, query) })
-	var stores []protocol.StoreStatus
-	group.Go(func() { stores = c.stores.ListStatus(ctx) })
-	reports := c.collectReports(ctx)
+	group.Go(func() { peers = s.peers.queryPeers(ctx, query) })
+	var storeStatus []protocol.StoreStatus
+	group.Go(func() { storeStatus = s.stores.ListStatus(ctx) })
+	reports := s.collectReports(ctx)
 	group.Wait()
 	var status protocol.Status
-	c.machine.readState(func(state *round.State) {
+	s.machine.readState(func(state *round.State) {
 		run, _ := state.FindRun(selected) // It is nil before the first production run.
-		status = state.GetStatus(run, c.machine.getElapsedTime)
+		status = state.GetStatus(run, s.machine.getElapsedTime)
 	})
-	status.Stores = stores
+	status.Stores = storeStatus
 	readiness, notes := mergeReadiness(peers), map[uint32]memberNote{}
 	for _, peer := range peers {
 		maps.Copy(notes, peer.Notes)
@@ -128,7 +149,7 @@ func (c *coordinator) handleStatus(call *apiCall) (_ any, err error) {
 	for _, report := range reports {
 		status.Replicas = append(status.Replicas, report.Replica)
 		// Only the leader learns that an aggregator is slow or wrong.
-		if report.Replica.Role == "leader" || (status.Aggregators == nil && report.Replica.ID == c.Node.ID) {
+		if report.Replica.Role == "leader" || (status.Aggregators == nil && report.Replica.ID == s.Node.ID) {
 			status.Aggregators = report.Aggregators
 		}
 		for index := range status.Members {
@@ -140,4 +161,20 @@ func (c *coordinator) handleStatus(call *apiCall) (_ any, err error) {
 	}
 	markMissingHeartbeats(status.Aggregators, reports)
 	return status, nil
+}
+
+// newMetricsHandler serves this replica's view, which needs no quorum.
+func (s *statusService) newMetricsHandler(requestDurations prometheus.Collector) handler {
+	return serveHandler(monitoring.NewHandler(s.Credentials, requestDurations, monitoring.NewCoordinatorCollector(func() monitoring.CoordinatorSnapshot {
+		snapshot := monitoring.CoordinatorSnapshot{Report: s.getReport(), HasQuorum: s.log.isConnected.Load(), StoreAvailability: map[string]bool{}}
+		s.machine.readState(func(state *round.State) {
+			snapshot.Status = state.GetStatus(state.GetCurrentRun(""), s.machine.getElapsedTime)
+		})
+		_, snapshot.BlobBytes = s.node.GetStore().GetUsage()
+		snapshot.BlobBytes += s.ownStore.GetReport().ByteCount
+		for _, listed := range s.stores.GetDirectory().Stores {
+			snapshot.StoreAvailability[listed.Name] = !listed.IsUnavailable
+		}
+		return snapshot
+	})))
 }

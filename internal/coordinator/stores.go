@@ -53,16 +53,6 @@ func (c *coordinator) listNodes() (names, successors map[string]string) {
 	return names, successors
 }
 
-// handleDrainStore marks an aggregator's store as leaving. It does nothing for any other name.
-func (c *coordinator) handleDrainStore(call *apiCall) (any, error) {
-	directory := c.stores.GetDirectory()
-	listed, isFound := directory.FindStore(call.request.PathValue("name"))
-	if !isFound || listed.IsLeaving || listed.IsCoordinator() {
-		return acknowledged, nil
-	}
-	return c.log.executeRequest(call, &round.Command{SetStores: &round.SetStores{Directory: directory.PlanRemoval(listed.Name)}})
-}
-
 // canRetire implements replica.Config.CanRetire.
 func (m *machine) canRetire(id uint64) bool {
 	if !m.mutex.TryRLock() {

@@ -29,23 +29,6 @@ type task struct {
 	events <-chan struct{}
 }
 
-// listTasks returns the tasks of the whole cluster. Those of a run are in runService.
-func (c *coordinator) listTasks() []task {
-	return []task{
-		{name: "probe quorum", step: c.log.probeQuorum, getInterval: func() time.Duration { return quorumProbeInterval }},
-		{name: "count refusals", step: c.refusals.flushCounts, getInterval: func() time.Duration { return countFlushInterval }},
-		c.newMembershipTask(),
-		c.newStoreTask(),
-		{name: "request signing key", step: c.keys.requestSigningKey, followsProgress: true},
-		{name: "supervise runs", step: c.runs.superviseRuns, followsProgress: true},
-		{name: "record selection", isLeaderOnly: true, step: c.results.recordSelections, followsProgress: true, events: c.machine.evaluations},
-		{name: "upgrade state", isLeaderOnly: true, step: c.log.upgradeState, followsProgress: true},
-		{name: "revoke retired replicas", isLeaderOnly: true, step: c.revokeRetiredReplicas, followsProgress: true},
-		{name: "archive audit log", isLeaderOnly: true, step: c.archiveAudit},
-		{name: "archive manifests", isLeaderOnly: true, step: c.archiveManifests},
-	}
-}
-
 // runTasks returns once ctx has ended, and with it every task.
 func runTasks(ctx context.Context, log *commandLog, logger *slog.Logger, tasks []task) {
 	var group sync.WaitGroup

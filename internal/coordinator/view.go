@@ -118,12 +118,12 @@ func (v *viewService) readView(call *apiCall, experiment string) (view round.Vie
 
 // newMembershipTask wakes the view requests when the coordinators change. A member whose only coordinator is replaced
 // can learn the new address only from the old one, before its removal.
-func (c *coordinator) newMembershipTask() task {
+func newMembershipTask(machine *machine, peers *peerSet) task {
 	var previous []string
 	return task{name: "announce coordinators", getInterval: func() time.Duration { return membershipCheckInterval }, step: func(context.Context) error {
-		if current := c.peers.listCoordinators(); !slices.Equal(current, previous) {
+		if current := peers.listCoordinators(); !slices.Equal(current, previous) {
 			previous = current
-			c.machine.wakeWatchers()
+			machine.wakeWatchers()
 		}
 		return nil
 	}}

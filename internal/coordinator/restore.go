@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
-	"crypto/rand"
 	"slices"
 
 	"sparsemerge/internal/coordinator/legacy"
@@ -11,25 +9,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-func (c *coordinator) handleBackup(call *apiCall) (_ any, err error) {
-	var backup protocol.Backup
-	c.machine.readState(func(state *round.State) {
-		backup.Blobs = append(c.leaseBlobs(cmp.Or(call.request.URL.Query().Get(protocol.QueryLease), rand.Text()), state), state.ListBlobs()...)
-		backup.State, err = state.EncodeSnapshot()
-	})
-	if err != nil {
-		return nil, err
-	}
-	copied, err := round.ParseState(backup.State)
-	if err != nil {
-		return nil, err
-	}
-	copied.RemoveStores()
-	backup.State, err = copied.EncodeSnapshot()
-	return backup, err
-}
-
-func (c *coordinator) handleRestore(call *apiCall) (any, error) {
+func (o *operatorService) handleRestore(call *apiCall) (any, error) {
 	var backup protocol.Backup
 	if err := call.readJSON(&backup); err != nil {
 		return nil, err
@@ -39,12 +19,12 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "backup: %v", err)
 	}
 	isLost := func(name digest.Digest) bool { return slices.Contains(backup.LostBlobs, name) }
-	blobs, release, err := c.pinStagedBlobs(slices.DeleteFunc(state.ListBlobs(), isLost)...)
+	blobs, release, err := o.pinStagedBlobs(slices.DeleteFunc(state.ListBlobs(), isLost)...)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	keys, err := c.verifyKeyEpochs(listSignedEpochs(state)...)
+	keys, err := o.verifyKeyEpochs(listSignedEpochs(state)...)
 	if err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeConflict, "the backup is from a cluster with another authority: %v", err)
 	}
@@ -53,7 +33,7 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 		if isLost(blob.Digest) {
 			continue
 		}
-		stored, err := c.versions.manifests.ReadManifest(call.request.Context(), blob, 0)
+		stored, err := o.versions.manifests.ReadManifest(call.request.Context(), blob, 0)
 		if err != nil {
 			return nil, err
 		}
@@ -64,5 +44,5 @@ func (c *coordinator) handleRestore(call *apiCall) (any, error) {
 	if backup.State, err = state.EncodeSnapshot(); err != nil {
 		return nil, err
 	}
-	return c.executeOperatorCommand(call, &round.Command{Restore: &round.Restore{State: backup.State}}, blobs...)
+	return o.executeOperatorCommand(call, &round.Command{Restore: &round.Restore{State: backup.State}}, blobs...)
 }
