@@ -100,7 +100,8 @@ type Targets map[uint64][]Store
 // offloadingStoreCount other stores relieve their coordinator of payloads. A single one would only move the bottleneck to its link.
 const offloadingStoreCount = 2
 
-// ListTargets includes a coordinator only if its replica has fewer than offloadingStoreCount other stores, or if a majority needs it.
+// ListTargets includes a coordinator only if its replica has fewer than offloadingStoreCount other stores, or if a majority needs it,
+// or if nothing else in its replica can take over the payloads of the coordinator that it replaces.
 func (d Directory) ListTargets() Targets {
 	targets, otherStoreCounts := Targets{}, map[uint64]int{}
 	for _, store := range d.Stores {
@@ -112,13 +113,18 @@ func (d Directory) ListTargets() Targets {
 	}
 	for _, isLastResort := range []bool{false, true} {
 		for _, store := range d.Stores {
-			isNeeded := otherStoreCounts[store.Replica] < offloadingStoreCount || isLastResort && !d.IsMajority(len(targets)) && targets[store.Replica] == nil
+			isNeeded := otherStoreCounts[store.Replica] < offloadingStoreCount ||
+				isLastResort && targets[store.Replica] == nil && (!d.IsMajority(len(targets)) || d.isReplacingCoordinator(store.Replica))
 			if store.IsCoordinator() && store.isActive() && isNeeded && !slices.ContainsFunc(targets[store.Replica], Store.IsCoordinator) {
 				targets[store.Replica] = append(targets[store.Replica], store)
 			}
 		}
 	}
 	return targets
+}
+
+func (d Directory) isReplacingCoordinator(replica uint64) bool {
+	return slices.ContainsFunc(d.Stores, func(store Store) bool { return store.Replica == replica && store.IsLeaving && store.IsCoordinator() })
 }
 
 func rotateSlice[T any](elements []T, start int) []T {

@@ -64,6 +64,31 @@ func TestCoordinatorWithStoresTakesPayloadsOnlyIfAMajorityNeedsIt(t *testing.T) 
 	require.Equal(t, []string{"aggregator-2-0", "coordinator-1"}, listTargets(directory.markUnavailable("aggregator-1-0", "aggregator-1-1", "aggregator-2-1", "coordinator-3")))
 }
 
+func TestCoordinatorIsReplacedWhileAllStoresOfItsReplicaAreDown(t *testing.T) {
+	directory := newDirectory(2, 2, 2)
+	observation := Observation{
+		ReplicaCount: 3, Responses: map[string]Response{}, Abandoned: map[string]bool{"aggregator-1-0": true, "aggregator-1-1": true},
+		Successors: map[string]string{"coordinator-1": "coordinator-4", "coordinator-2": "", "coordinator-3": "", "coordinator-4": ""},
+	}
+	stores := append(slices.Clone(directory.Stores), Store{Name: "coordinator-4", Replica: 1})
+	advanceDirectory := func(missingCount int) {
+		for range 3 {
+			for _, store := range stores {
+				if report := (Report{Revision: directory.Revision}); !observation.Abandoned[store.Name] {
+					report.MissingCount = missingCount
+					observation.Responses[store.Name] = Response{Name: store.Name, Replica: store.Replica, Report: report}
+				}
+			}
+			directory, _ = directory.PlanRevision(observation)
+		}
+	}
+	advanceDirectory(1)
+	require.Equal(t, []string{"coordinator-4"}, listNames(directory.ListTargets()[1]))
+	require.False(t, directory.CanRetire("coordinator-1"), "its successor lacks a payload")
+	advanceDirectory(0)
+	require.True(t, directory.CanRetire("coordinator-1"))
+}
+
 func TestCoordinatorSharesUploadsAndCopiesWithASingleStore(t *testing.T) {
 	directory, uploadCounts, copyCounts := newDirectory(1, 1, 1), map[string]int{}, map[string]int{}
 	for member := range uint32(600) {

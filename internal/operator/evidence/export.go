@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"sort"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,13 +39,14 @@ type exporter struct {
 	ExportOptions
 	client *client.Client
 	// versions is leased unless a member exports.
-	versions  model.Source
-	manifests []protocol.Manifest
+	versions model.Source
+	// manifests has, by version, those whose deltas or updates may be downloaded.
+	manifests map[uint32]protocol.Manifest
 }
 
 // ExportEvidence writes the evidence for a run up to options.Version to directory. It never replaces a complete export.
 func ExportEvidence(ctx context.Context, cluster *client.Client, directory string, options ExportOptions) (index Index, err error) {
-	e := &exporter{layout: layout(directory), ExportOptions: options, client: cluster, versions: cluster}
+	e := &exporter{layout: layout(directory), ExportOptions: options, client: cluster, versions: cluster, manifests: map[uint32]protocol.Manifest{}}
 	if _, err := os.Stat(e.getPath(indexFile)); err == nil {
 		return index, fmt.Errorf("%q already holds evidence; choose a new directory", directory)
 	}
@@ -66,8 +68,7 @@ func ExportEvidence(ctx context.Context, cluster *client.Client, directory strin
 		e.versions = source
 	}
 	start := e.findRetainedVersion(ctx, e.Version-min(e.Version, e.RoundCount))
-	e.manifests = make([]protocol.Manifest, e.Version+1)
-	if err := e.exportManifests(ctx, start+1, e.Version+1); err != nil {
+	if err := e.exportManifests(ctx, start+1, e.Version+1, e.manifests); err != nil {
 		return index, err
 	}
 	for ; ; start = e.findRetainedVersion(ctx, start+1) {
@@ -81,7 +82,7 @@ func ExportEvidence(ctx context.Context, cluster *client.Client, directory strin
 	if index.LastUnsummedRound, err = e.exportUpdates(ctx, start); err != nil {
 		return index, err
 	}
-	if err := e.exportManifests(ctx, 0, index.BaseVersion); err != nil {
+	if err := e.exportManifests(ctx, 0, index.BaseVersion, nil); err != nil {
 		return index, err
 	}
 	index.LastUnsummedRound = max(index.LastUnsummedRound, index.BaseVersion)
@@ -112,14 +113,19 @@ func (e *exporter) exportSpecification(ctx context.Context) error {
 	return saveDownload(e.getPath(coordinateMapFile), func() (io.ReadCloser, error) { return e.client.OpenCoordinateMap(ctx, e.Run, specification) })
 }
 
-// exportManifests downloads the manifests of the versions from start to end-1.
-func (e *exporter) exportManifests(ctx context.Context, start, end uint32) error {
+// exportManifests downloads the manifests of the versions from start to end-1, and adds them to retained unless that is nil.
+func (e *exporter) exportManifests(ctx context.Context, start, end uint32, retained map[uint32]protocol.Manifest) error {
+	var mutex sync.Mutex
 	return runDownloads(ctx, int(end-start), func(ctx context.Context, index int) error {
 		manifest, encoded, err := e.client.GetSignedManifest(ctx, e.Run, start+uint32(index))
 		if err = cmp.Or(err, manifest.CheckCoverage(e.Member)); err != nil {
 			return err
 		}
-		e.manifests[int(start)+index] = manifest
+		if retained != nil {
+			mutex.Lock()
+			retained[manifest.Version] = manifest
+			mutex.Unlock()
+		}
 		return durable.WriteFile(e.getManifestPath(manifest.Version), bytes.TrimSpace(encoded))
 	})
 }
@@ -152,12 +158,11 @@ func (e *exporter) exportVersions(ctx context.Context, start uint32) (uint32, er
 	if plan.BaseVersion > start {
 		return 0, fmt.Errorf("download plan with base version %d does not lead to version %d", plan.BaseVersion, start)
 	}
-	if err := e.exportManifests(ctx, plan.BaseVersion, start+1); err != nil {
+	if err := e.exportManifests(ctx, plan.BaseVersion, start+1, e.manifests); err != nil {
 		return 0, err
 	}
-	manifests := e.manifests[plan.BaseVersion:]
-	return plan.BaseVersion, runDownloads(ctx, len(manifests), func(ctx context.Context, index int) error {
-		switch manifest := manifests[index]; {
+	return plan.BaseVersion, runDownloads(ctx, int(e.Version-plan.BaseVersion)+1, func(ctx context.Context, index int) error {
+		switch manifest := e.manifests[plan.BaseVersion+uint32(index)]; {
 		case index == 0:
 			return saveDownload(e.getPath(checkpointFile), func() (io.ReadCloser, error) { return e.versions.OpenCheckpoint(ctx, e.Run, plan) })
 		case manifest.HasDelta():

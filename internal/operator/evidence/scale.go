@@ -34,7 +34,7 @@ func (v *verifier) compareTerms() (int, error) {
 		if terms.Run != v.Run || terms.Round > v.Version {
 			continue
 		}
-		if err := terms.CheckManifest(v.manifests[terms.Round]); err != nil {
+		if err := terms.CheckManifest(v.manifests[terms.Round].Manifest); err != nil {
 			return 0, err
 		}
 		rounds[terms.Round] = true
@@ -48,7 +48,7 @@ func (v *verifier) verifyScales(ctx context.Context) (roundCount int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	for _, manifest := range v.manifests[v.BaseVersion+1:] {
+	for _, manifest := range v.listManifests(v.BaseVersion + 1) {
 		quorum := manifest.Quorum
 		if !manifest.HasDelta() || quorum == (protocol.Quorum{}) {
 			continue

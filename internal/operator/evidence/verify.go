@@ -3,6 +3,7 @@ package evidence
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,14 +48,24 @@ type verifier struct {
 	Index
 	keys           protocol.KeyChain
 	parameterCount int
-	manifests      []protocol.Manifest
-	digests        []digest.Digest
-	// mergedRounds maps each update in the chain to the round that lists it.
+	// neededVersions and trackedPrefixes select what chain retains: the versions and updates of receipts and terms, and
+	// the updates whose prefix occurs twice.
+	neededVersions  map[uint32]bool
+	trackedPrefixes map[uint64]bool
+	chain
+}
+
+// chain is the result of one pass over all manifests. It has 8 bytes for each update of the older versions.
+type chain struct {
+	// manifests has version 0, the versions from BaseVersion on, and the needed ones. last is the newest so far.
+	manifests map[uint32]protocol.VerifiedManifest
+	last      protocol.VerifiedManifest
+	// prefixes has the start of each update's digest. mergedRounds maps each tracked update to the round that lists it.
+	prefixes     []uint64
 	mergedRounds map[digest.Digest]uint32
 	// hasQuorums is true once a manifest has stated its quorum, because coordinators cannot be downgraded.
-	hasQuorums bool
-	// These follow VerifiedManifest.IsForgeable.
-	hasForgeableExcerpt, isLastManifestForgeable bool
+	hasQuorums          bool
+	hasForgeableExcerpt bool
 }
 
 // VerifyEvidence checks the evidence in directory against keys, which must come from a trusted source, and reports the
@@ -64,24 +75,29 @@ func VerifyEvidence(ctx context.Context, directory string, index Index, keys pro
 		return Summary{}, fmt.Errorf("%s has base_version %d, last_unsummed_round %d and version %d, expected them in ascending order",
 			indexFile, index.BaseVersion, index.LastUnsummedRound, index.Version)
 	}
-	v := &verifier{layout: layout(directory), Index: index, keys: keys, mergedRounds: map[digest.Digest]uint32{}}
-	for version := uint32(0); len(v.manifests) <= int(index.Version); version++ {
-		if err := v.appendManifest(version); err != nil {
-			return Summary{}, fmt.Errorf("manifest of version %d: %w", version, err)
-		}
+	v := &verifier{layout: layout(directory), Index: index, keys: keys, neededVersions: map[uint32]bool{0: true}, trackedPrefixes: map[uint64]bool{}}
+	for _, signed := range v.Receipts {
+		receipt, _, _ := signed.FindSigner(keys) // verifyReceipts reports the error.
+		v.neededVersions[receipt.Round], v.trackedPrefixes[getPrefix(receipt.Update)] = true, true
+	}
+	for _, terms := range v.Terms {
+		v.neededVersions[terms.Round] = true
+	}
+	if err := v.verifyChain(); err != nil {
+		return Summary{}, err
 	}
 	if err := v.readSpecification(); err != nil {
 		return Summary{}, err
 	}
 	summary := Summary{
-		Run: v.Run, Version: v.Version, Manifest: v.digests[v.Version], Weights: v.manifests[v.Version].Weights,
+		Run: v.Run, Version: v.Version, Manifest: v.last.Digest, Weights: v.last.Weights,
 		BaseVersion: v.BaseVersion, SummedRoundCount: v.Version - v.LastUnsummedRound,
-		KeyEpoch: keys.GetNewestEpoch().Number, IsForgeable: v.hasForgeableExcerpt || v.isLastManifestForgeable,
+		KeyEpoch: keys.GetNewestEpoch().Number, IsForgeable: v.hasForgeableExcerpt || v.last.IsForgeable,
 	}
 	if err := v.verifyReceipts(&summary); err != nil {
 		return Summary{}, err
 	}
-	summed := v.manifests[v.LastUnsummedRound+1:]
+	summed := v.listManifests(v.LastUnsummedRound + 1)
 	for _, manifest := range summed {
 		summary.SummedUpdateCount += len(manifest.Updates)
 	}
@@ -97,6 +113,36 @@ func VerifyEvidence(ctx context.Context, directory string, index Index, keys pro
 	}
 	summary.PreviewCount, err = v.verifyWeights(ctx)
 	return summary, err
+}
+
+func getPrefix(name digest.Digest) uint64 { return binary.LittleEndian.Uint64(name[:]) }
+
+// verifyChain repeats its pass if two updates have the same prefix, and then compares their whole digests.
+func (v *verifier) verifyChain() error {
+	for trackedCount := -1; trackedCount != len(v.trackedPrefixes); {
+		trackedCount = len(v.trackedPrefixes)
+		v.chain = chain{manifests: map[uint32]protocol.VerifiedManifest{}, mergedRounds: map[digest.Digest]uint32{}}
+		for version := range uint64(v.Version) + 1 {
+			if err := v.appendManifest(uint32(version)); err != nil {
+				return fmt.Errorf("manifest of version %d: %w", version, err)
+			}
+		}
+		slices.Sort(v.prefixes)
+		for index := 1; index < len(v.prefixes); index++ {
+			if v.prefixes[index] == v.prefixes[index-1] {
+				v.trackedPrefixes[v.prefixes[index]] = true
+			}
+		}
+	}
+	return nil
+}
+
+// listManifests returns those from version first on, which must be at least BaseVersion.
+func (v *verifier) listManifests(first uint32) (manifests []protocol.Manifest) {
+	for version := first; version <= v.Version; version++ {
+		manifests = append(manifests, v.manifests[version].Manifest)
+	}
+	return manifests
 }
 
 // appendManifest verifies the manifest of version and its link to the previous one.
@@ -118,11 +164,11 @@ func (v *verifier) appendManifest(version uint32) error {
 		return errors.New("it is an excerpt, so the round's sum cannot be checked")
 	case manifest.Run != v.Run || manifest.Version != version:
 		return fmt.Errorf("it is for run %s version %d, expected run %s", manifest.Run, manifest.Version, v.Run)
-	case version > 0 && manifest.Previous != v.digests[version-1]:
-		return fmt.Errorf("it follows manifest %s, but the previous manifest is %s", manifest.Previous, v.digests[version-1])
+	case version > 0 && manifest.Previous != v.last.Digest:
+		return fmt.Errorf("it follows manifest %s, but the previous manifest is %s", manifest.Previous, v.last.Digest)
 	case version > 0 && manifest.Specification != v.manifests[0].Specification:
 		return fmt.Errorf("it names specification %s, but version 0 names %s", manifest.Specification, v.manifests[0].Specification)
-	case version > 0 && !manifest.HasDelta() && manifest.Weights != v.manifests[version-1].Weights:
+	case version > 0 && !manifest.HasDelta() && manifest.Weights != v.last.Weights:
 		return fmt.Errorf("it changes the weights to %s without any update", manifest.Weights)
 	case version == 0 && !manifest.Preview.IsZero():
 		return errors.New("it has a preview, but members start from version 0 itself")
@@ -141,10 +187,15 @@ func (v *verifier) appendManifest(version uint32) error {
 		if round, found := v.mergedRounds[update.Update]; found {
 			return fmt.Errorf("update %s was already merged in round %d", update.Update, round)
 		}
-		v.mergedRounds[update.Update] = version
+		prefix := getPrefix(update.Update)
+		if v.prefixes = append(v.prefixes, prefix); v.trackedPrefixes[prefix] {
+			v.mergedRounds[update.Update] = version
+		}
 	}
-	v.manifests, v.digests = append(v.manifests, manifest), append(v.digests, verified.Digest)
-	v.hasForgeableExcerpt, v.isLastManifestForgeable = v.hasForgeableExcerpt || (verified.IsForgeable && manifest.IsExcerpt()), verified.IsForgeable
+	if version >= v.BaseVersion || v.neededVersions[version] {
+		v.manifests[version] = verified
+	}
+	v.last, v.hasForgeableExcerpt = verified, v.hasForgeableExcerpt || (verified.IsForgeable && manifest.IsExcerpt())
 	return nil
 }
 

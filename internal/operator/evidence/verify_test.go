@@ -2,12 +2,16 @@ package evidence
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -276,4 +280,39 @@ func TestScaleOfAnEarlierReleaseIsNotReportedAsVerified(t *testing.T) {
 	summary, err := p.verifyEvidence()
 	require.NoError(t, err)
 	require.Equal(t, 1, summary.ScaledRoundCount)
+}
+
+// heapProbe measures the live heap whenever the verifier checks for its cancellation.
+type heapProbe struct {
+	context.Context
+	largestSize atomic.Uint64
+}
+
+func (p *heapProbe) Err() error {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second collection empties each sync.Pool.
+	runtime.ReadMemStats(&statistics)
+	p.largestSize.Store(max(p.largestSize.Load(), statistics.HeapAlloc))
+	return nil
+}
+
+func TestVerifierRetainsNoOldManifest(t *testing.T) {
+	const roundCount, memberCount = 50, 1000
+	p := newPublisher(t)
+	for version := range uint32(roundCount) {
+		round := p.openRound()
+		for member := range uint32(memberCount) {
+			round.Updates = append(round.Updates, protocol.SavedUpdate{Member: member + 1, Weight: 1, Update: digest.ComputeSHA256(fmt.Append(nil, version, member))})
+		}
+		p.publishRound(round)
+	}
+	p.index.BaseVersion, p.index.LastUnsummedRound = roundCount, roundCount
+	probe := &heapProbe{Context: t.Context()}
+	require.NoError(t, probe.Err())
+	initialSize := probe.largestSize.Load()
+	_, err := VerifyEvidence(probe, string(p.layout), p.index, protocol.KeyChain{ClusterKey: clusterKey.Public().(ed25519.PublicKey)})
+	require.NoError(t, err)
+	require.Less(t, probe.largestSize.Load()-initialSize, uint64(20*roundCount*memberCount), "a manifest takes 40 bytes per update")
+	runtime.KeepAlive(p)
 }

@@ -22,7 +22,7 @@ func (v *verifier) verifyWeights(ctx context.Context) (previewCount int, _ error
 	if err != nil {
 		return 0, err
 	}
-	for _, manifest := range v.manifests[v.BaseVersion:] {
+	for _, manifest := range v.listManifests(v.BaseVersion) {
 		if err := version.SynchronizeVersion(ctx, v, manifest.Version); err != nil {
 			return 0, err
 		}
@@ -63,7 +63,7 @@ func (v *verifier) verifyPreview(ctx context.Context, version *model.Model, mani
 
 // GetManifest implements model.Source.
 func (v *verifier) GetManifest(ctx context.Context, _ protocol.RunID, version uint32) (protocol.Manifest, digest.Digest, error) {
-	return v.manifests[version], v.digests[version], ctx.Err()
+	return v.manifests[version].Manifest, v.manifests[version].Digest, ctx.Err()
 }
 
 // GetPlan implements model.Source. A checkpoint is verified by its weights digest, so any non-zero name serves.
