@@ -81,7 +81,7 @@ func newRunCreateCommand() *cobra.Command {
 	}
 	directory := command.Flags().String("adapter", "", "`directory` with adapter_config.json and adapter_model.safetensors")
 	name := command.Flags().String("name", "", "name of the run (default: the adapter directory's name)")
-	experiment := command.Flags().String("experiment", "", "start an experiment with this `name`, which members pass to their trainers")
+	experiment := command.Flags().String("experiment", "", "start an experiment with this `name`, which members and later commands pass as --run")
 	command.MarkFlagsMutuallyExclusive("name", "experiment")
 	overrideMembers := addMembersFlag(command, "every member, also those who join later")
 	overrideSettings := addSettingsFlags(command)
@@ -165,7 +165,13 @@ func newRunContinueCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if created != nil && settings == created.Settings && request.Name == created.Name && slices.Equal(request.Members, created.Members) {
+		isRepeated := created != nil && settings == created.Settings && request.Name == created.Name && slices.Equal(request.Members, created.Members)
+		if isRepeated && *objective != "" {
+			if isRepeated, err = cluster.HasObjective(ctx, created.ID, *objective); err != nil {
+				return err
+			}
+		}
+		if isRepeated {
 			return printCreatedRun(ctx, command, cluster, created.ID, " in the previous attempt of this command,")
 		}
 		start := operator.StartChoice{IsLast: *last, Objective: *objective}
@@ -207,7 +213,7 @@ func printCreatedRun(ctx context.Context, command *cobra.Command, cluster *opera
 			fmt.Fprintf(output, "Note: %s.\n", health.SelectRunInCommands(message, run.Experiment))
 		}
 		if run.Experiment != "" {
-			fmt.Fprintf(output, "It is an %s. Members pass --experiment %s to their trainers; pass --run %[2]s to other commands.\n", describeKind(run), run.Name)
+			fmt.Fprintf(output, "It is an %s. Members and later commands select it with --run %s.\n", describeKind(run), run.Name)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -57,11 +58,7 @@ func printReport(output io.Writer, report *health.Report) {
 				fmt.Fprintf(output, "Other run\t%s (%s), %s at version %d\n", run.Name, describeKind(run), run.State, run.Version)
 			}
 		}
-		stateCounts := map[string]uint64{}
-		for _, member := range report.Members {
-			stateCounts[member.DisplayState]++
-		}
-		fmt.Fprintf(output, "Members\t%s\n", formatCounts(stateCounts))
+		printMembers(output, report.Members)
 		fmt.Fprintf(output, "Refusals\t%s\nStale updates\t%d\n\n", formatCounts(report.RunRefusals.Refusals), report.RunRefusals.StaleCount)
 	}
 	fmt.Fprintln(output, "NODE\tADDRESS\tSTATE")
@@ -89,6 +86,25 @@ func printReport(output io.Writer, report *health.Report) {
 	}
 	for _, warning := range report.Warnings {
 		fmt.Fprintf(output, "\n%s: %s\n", warning.Severity, escapeText(warning.Message))
+	}
+}
+
+// printMembers prints totals; `member list` has each member's values.
+func printMembers(output io.Writer, members []protocol.MemberStatus) {
+	stateCounts, reasonCounts := map[string]uint64{}, map[string]uint64{}
+	var tokenCount uint64
+	for _, member := range members {
+		stateCounts[member.DisplayState]++
+		if tokenCount += member.TokenCount; member.IdleReason != "" && !member.IsOutsideRun {
+			reasonCounts[strconv.Quote(member.IdleReason)]++
+		}
+	}
+	fmt.Fprintf(output, "Members\t%s\n", formatCounts(stateCounts))
+	if tokenCount > 0 {
+		fmt.Fprintf(output, "Reported tokens\t%s\n", formatCount(tokenCount))
+	}
+	if len(reasonCounts) > 0 {
+		fmt.Fprintf(output, "Not training\t%s\n", formatCounts(reasonCounts))
 	}
 }
 

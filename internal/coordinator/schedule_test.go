@@ -146,12 +146,12 @@ func TestMembersWithFalseCycleTimesHoldARoundForAtMost110PercentOfTheCycle(t *te
 	}
 	f.startMembers(f.members[:7], 0)
 	// The deadline is beyond the test's timeout, so only the rounds' timeouts let them close. An idle member is on standby until then.
-	var longestHoldSeconds float64
+	var longestTimeoutSeconds float64
 	f.waitForView(f.members[7], func(view client.View) bool {
-		longestHoldSeconds = max(longestHoldSeconds, view.Member.HoldSeconds)
-		return view.Version >= 6 && longestHoldSeconds > 0
+		longestTimeoutSeconds = max(longestTimeoutSeconds, view.Member.TimeoutSeconds)
+		return view.Version >= 6 && longestTimeoutSeconds > 0
 	})
-	require.LessOrEqual(t, longestHoldSeconds, 1.1*cycle.Seconds())
+	require.LessOrEqual(t, longestTimeoutSeconds, 1.1*cycle.Seconds())
 }
 
 func TestAMemberDelaysNoRoundDuringItsOutageAndIsAwaitedOnItsReturn(t *testing.T) {
@@ -165,7 +165,7 @@ func TestAMemberDelaysNoRoundDuringItsOutageAndIsAwaitedOnItsReturn(t *testing.T
 
 	f.startPolling(returning, protocol.ReadinessReady)
 	returnVersion := f.waitForVersion(0).Version
-	held := f.waitForView(f.members[0], func(view client.View) bool { return view.Member.HoldSeconds > 0 })
+	held := f.waitForView(f.members[0], func(view client.View) bool { return view.Member.TimeoutSeconds > 0 })
 	require.LessOrEqual(t, held.Version, returnVersion+1)
 	f.submitUpdate(returning.Client, f.signUpdate(returning.key, f.createHeader(returning, held.Version+1), 10, 1), protocol.OutcomeSaved)
 }

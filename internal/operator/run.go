@@ -175,6 +175,16 @@ func (o *Operator) checkContinuation(ctx context.Context, previous protocol.RunI
 	return err
 }
 
+// HasObjective reports whether the specification of run has objective.
+func (o *Operator) HasObjective(ctx context.Context, run protocol.RunID, objective string) (bool, error) {
+	_, encoded, err := o.Client.GetSpecification(ctx, run)
+	if err != nil {
+		return false, err
+	}
+	subject, err := protocol.ParseSubject(encoded)
+	return subject.Objective == objective, err
+}
+
 // HasEnded reports whether run has finished or was restored.
 func HasEnded(run protocol.RunStatus) bool {
 	return run.State == protocol.RunFinished || run.State == protocol.RunRestored

@@ -101,7 +101,7 @@ func (o *Operator) updateDirectory(ctx context.Context) error {
 	if err == nil {
 		err = provision.StoreRevocations(o.Directory, o.Cluster, revocations)
 	}
-	if err != nil && !errors.Is(err, client.ErrUnknownRoute) { // 0.1.0 has no revocations
+	if err != nil {
 		slog.Warn("the revocations are not stored in the cluster directory", "error", err)
 	}
 	if len(revocations) > 0 {

@@ -43,6 +43,7 @@ func TestRepeatedContinueWithRunFlagReportsTheCreatedRun(t *testing.T) {
 	c.cluster.Operator.RecordContinuation("", first.ID) // as if the command had ended before its report
 
 	c.expectError(4, "run stop", "run", "continue", "--rounds", "50", "--run", first.ID.String())
+	c.expectError(4, "run stop", "run", "continue", "--rounds", "40", "--objective", "chat", "--run", first.ID.String())
 	require.Equal(t, second.ID, runJSON[protocol.RunStatus](c.shell, "run", "continue", "--rounds", "40", "--run", first.ID.String()).ID)
 }
 

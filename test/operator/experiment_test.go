@@ -3,10 +3,12 @@ package operator_test
 import (
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/coordinator/health"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/testbed/browsertest"
 )
 
 func TestCommandsActOnTheProductionRunUnlessTheyNameAnExperiment(t *testing.T) {
@@ -49,4 +51,20 @@ func TestCommandsActOnTheProductionRunUnlessTheyNameAnExperiment(t *testing.T) {
 	c.runCommand("export", "experiment", "--run", "trial")
 	require.Len(t, c.readAdapter("production"), parameterCount)
 	require.Equal(t, c.readAdapter("small"), c.readAdapter("experiment"))
+}
+
+func TestPageLinksTheRunsAndItsRemediesNameTheExperiment(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.writeAdapter("initial")
+	c.createRun("initial")
+	c.runCommand("run", "create", "--adapter", "initial", "--experiment", "trial")
+	page := browsertest.OpenPage(t, c.startDashboard("--run", "trial"))
+	page.WaitForText("h1", "trial")
+	page.WaitForText("#run-state", "experiment")
+	page.WaitForText("#warnings", "minimum_updates=1 --run trial")
+	page.WaitForText("#runs", "initial (production, waiting)")
+	require.NoError(t, chromedp.Do(page.Context, chromedp.Navigate(browsertest.EvaluateScript[string](page, `document.querySelector("#runs a").href`))))
+	page.WaitForText("h1", "initial")
+	page.WaitForText("#runs", "trial (experiment, waiting)")
 }

@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/text/language"
+	"golang.org/x/text/message"
+
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
@@ -57,6 +60,8 @@ func TestPageShowsARunOf400Members(t *testing.T) {
 	require.Equal(t, []string{"Firm 078"}, filterMembers(t, p, "suspended"))
 	require.Equal(t, []string{"Firm 214", "Firm 041"}, filterMembers(t, p, "Out of contact"))
 	require.Equal(t, []string{"Firm 121"}, filterMembers(t, p, "replay"))
+	require.Equal(t, []string{"Firm 010"}, filterMembers(t, p, "trainer is not running"))
+	require.Subset(t, p.ListTexts("#members td"), []string{fmt.Sprintf("%.3f", *status.Members[9].LossGain), message.NewPrinter(language.English).Sprint(status.Members[9].TokenCount)})
 }
 
 func TestMemberDetailWorksByKeyboardOnAPhone(t *testing.T) {

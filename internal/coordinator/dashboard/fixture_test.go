@@ -77,7 +77,10 @@ func generateStatus() protocol.Status {
 			SavedCount: 18 + random.IntN(12), EligibleCount: version, LastSavedRound: version - 1 + random.Uint32N(3), LongestMissedStreak: 1 + random.IntN(2),
 			LastContactSeconds: new(25 * random.Float64()),
 		}
+		member.TokenCount, member.LossGain = uint64(member.SavedCount)*410_000, new(0.8+float64(id*37%100)/250)
 		switch id {
+		case 9:
+			member.IdleReason = "the trainer is not running"
 		case 40, 213:
 			member.SavedCount, member.LastSavedRound, member.LongestMissedStreak, member.LastContactSeconds = 9, 16, 21, new(2400.0)
 		case 77:

@@ -79,7 +79,7 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 		notes = append(notes, "joined, not connected yet")
 	case member.RequiredLinkMbit > 0:
 		notes = append(notes, fmt.Sprintf("reports a link that needs slowest_link_mbit = %g", member.RequiredLinkMbit))
-	case member.IdleReason != "":
+	case member.IdleReason != "" && !member.IsOutsideRun:
 		notes = append(notes, `not training: "`+member.IdleReason+`"`)
 	case member.Weight > 0 && member.Readiness == protocol.ReadinessIdle:
 		notes = append(notes, "not training")

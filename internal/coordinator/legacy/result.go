@@ -16,7 +16,7 @@ func (r *Run) GetResult() RunResult {
 	case r.Losses.Votes == nil:
 		result.Version = r.selectTrendResult()
 	default:
-		if tally := r.Losses.getRecentTally(); tally.Damage != nil {
+		if tally := r.Losses.getRecentTally(); tally.Rejection != nil {
 			result.Version = r.selectFallbackVersion(tally)
 		}
 	}
@@ -48,7 +48,7 @@ func (r *Run) skipEmptyRounds(version uint32) uint32 {
 // two, so they have stopped evaluating if they have accepted no version of the run's second half.
 func (r *Run) selectFinalResult() (version uint32, isLastUnconfirmed bool) {
 	tally, lastVersion := r.Losses.getRecentTally(), r.GetVersion()
-	if tally.Damage != nil {
+	if tally.Rejection != nil {
 		return r.selectFallbackVersion(tally), false
 	}
 	if tally.AcceptedVersion == nil || !r.isEvaluatedByMostVoters(tally) {

@@ -191,7 +191,7 @@ func (r *Run) convertTrend() regression.Tally {
 		isWorse = tally.BestVersion != nil && current.Representative && regression.IsClearlyWorse(*current, best, r.Settings.Privacy.IsRequired())
 	}
 	if isWorse {
-		tally.Damage = &regression.Damage{Version: current.Version, Increase: increase, BestChange: best.Change}
+		tally.Rejection = &regression.Rejection{Version: current.Version, Increase: increase, BestChange: best.Change}
 	}
 	return tally
 }

@@ -66,7 +66,7 @@ func (s *State) upgradeFormat(version int) {
 		} else if run.Losses.Votes == nil {
 			// Up to 0.2.0, the trend did not record that the last version is clearly worse.
 			if s.HasFormat(ResultFormatVersion) && run.Losses.Trend.Revision == 0 && run.Losses.Result == nil {
-				if tally := run.convertTrend(); tally.Damage != nil {
+				if tally := run.convertTrend(); tally.Rejection != nil {
 					run.Losses.Result = tally.BestVersion
 				}
 			}

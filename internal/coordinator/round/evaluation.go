@@ -52,7 +52,7 @@ func (e *Evaluation) AddScore(member uint32, evaluation protocol.Evaluation) {
 		e.Reports[member] = comparison.Report{BaseLoss: evaluation.BaseLoss, IsPublic: evaluation.IsPublic, Scores: map[uint32]comparison.Score{}}
 		e.SampleCounts[member]++
 	}
-	e.Reports[member].Scores[evaluation.Version] = comparison.Score{Loss: evaluation.Loss, Damage: evaluation.Damage, IsPreview: evaluation.IsPreview}
+	e.Reports[member].Scores[evaluation.Version] = comparison.Score{Loss: evaluation.Loss, Degradation: evaluation.Degradation, IsPreview: evaluation.IsPreview}
 }
 
 // isTrainer reports whether member belongs to the voters. Until an update is saved all members do, so that the first to

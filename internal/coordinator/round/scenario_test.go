@@ -316,7 +316,7 @@ func (s *scenario) runQuery() (output string, isQuery bool) {
 	case "show-views":
 		for _, member := range s.state.Members {
 			view := s.state.BuildView(s.getText("experiment", ""), member, s.getSeconds("seconds"))
-			fmt.Fprintf(&text, "%d: %s, run %s, standby %t for %.1fs\n", member.ID, view.Member.State, view.RunState, view.Member.IsStandby, view.Member.HoldSeconds)
+			fmt.Fprintf(&text, "%d: %s, run %s, standby %t for %.1fs\n", member.ID, view.Member.State, view.RunState, view.Member.IsStandby, view.Member.TimeoutSeconds)
 		}
 	case "show-retained":
 		run = s.state.Runs[s.getNumber("run", uint32(len(s.state.Runs)))-1]

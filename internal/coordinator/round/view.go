@@ -89,7 +89,7 @@ func (v *View) addRun(run *Run, elapsed time.Duration) {
 		v.Member.IsSubstitute = round.isUnselected(v.Member.ID) && round.needsSubstitutes()
 		if v.Member.IsStandby = round.isOnStandby(v.Member.ID); v.Member.IsStandby {
 			v.Tag += ".standby"
-			v.Member.HoldSeconds = max(0, round.Uploaders.Timeout-elapsed).Seconds()
+			v.Member.TimeoutSeconds = max(0, round.Uploaders.Timeout-elapsed).Seconds()
 		}
 	}
 	v.UnsignedDescriptor = new(round.Descriptor)

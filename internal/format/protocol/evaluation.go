@@ -6,10 +6,12 @@ import "fmt"
 const RouteCandidate Route = "GET /v1/runs/{run}/candidate"
 
 const (
-	// DamageLimit is the Evaluation.Damage above which a model is damaged.
-	DamageLimit = 1
+	// DegradationLimit is the Evaluation.Degradation above which a version is worse than its start.
+	DegradationLimit = 1
 	// maximumLoss keeps sums of losses finite.
 	maximumLoss = 1e9
+	// maximumTokenCount keeps the sum over all members within a uint64.
+	maximumTokenCount = 1 << 47
 )
 
 // Evaluation is a member's loss on its own held-out data. Only evaluations with the same BaseLoss are compared.
@@ -21,18 +23,21 @@ type Evaluation struct {
 	IsPublic bool `json:"is_public,omitzero"`
 	// IsPreview is true if the loss is that of the version's preview. It can warn and nominate a best version, but is no vote.
 	IsPreview bool `json:"is_preview,omitzero"`
-	// Damage measures, on public data, a harm that Loss does not show, such as answers that no longer end.
-	Damage float64 `json:"damage,omitzero"`
+	// Degradation is a regression that Loss does not show, such as answers that no longer end. It is measured on public data.
+	Degradation float64 `json:"damage,omitzero"`
 	// TokenCount is the number of tokens on which the member has trained in the run. Only the operator's status shows it.
 	TokenCount uint64 `json:"token_count,omitzero"`
 }
 
 // ValidateFields refuses values that are negative or too large.
 func (e Evaluation) ValidateFields() error {
-	for _, value := range []float64{e.Loss, e.BaseLoss, e.Damage} {
+	for _, value := range []float64{e.Loss, e.BaseLoss, e.Degradation} {
 		if !isFiniteAndNonNegative(value) || value > maximumLoss {
-			return NewRefusal(CodeMalformed, "loss %g, base_loss %g and damage %g must be between 0 and %g", e.Loss, e.BaseLoss, e.Damage, float64(maximumLoss))
+			return NewRefusal(CodeMalformed, "loss %g, base_loss %g and damage %g must be between 0 and %g", e.Loss, e.BaseLoss, e.Degradation, float64(maximumLoss))
 		}
+	}
+	if e.TokenCount > maximumTokenCount {
+		return NewRefusal(CodeMalformed, "token_count is %d, expected at most %d", e.TokenCount, maximumTokenCount)
 	}
 	return nil
 }
@@ -47,17 +52,17 @@ type Candidate struct {
 type LossRegression struct {
 	Version          uint32 `json:"version"`
 	ReferenceVersion uint32 `json:"reference_version"`
-	// Increase is the rise of the loss that most voters have reached. It can be negative if IsDamaged.
+	// Increase is the rise of the loss that most voters have reached. It can be negative if IsDegraded.
 	Increase float64 `json:"increase"`
-	// IsDamaged is true if most voters have reported an Evaluation.Damage above DamageLimit.
-	IsDamaged bool `json:"is_damaged,omitzero"`
+	// IsDegraded is true if most voters have reported an Evaluation.Degradation above DegradationLimit.
+	IsDegraded bool `json:"is_damaged,omitzero"`
 	// CausedPause is true if the run has paused itself since ReferenceVersion.
 	CausedPause bool `json:"caused_pause"`
 }
 
 // FormatCause returns one clause that states the regression.
 func (r LossRegression) FormatCause() string {
-	if r.IsDamaged {
+	if r.IsDegraded {
 		return fmt.Sprintf("most members find that version %d no longer ends its answers as version %d does", r.Version, r.ReferenceVersion)
 	}
 	return fmt.Sprintf("the members' median loss has regressed by %.3g from version %d to version %d", r.Increase, r.ReferenceVersion, r.Version)

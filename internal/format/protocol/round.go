@@ -116,9 +116,9 @@ type MemberView struct {
 	Weight         uint32 `json:"weight"`
 	LastSavedRound uint32 `json:"last_saved_round"`
 	// IsStandby is true while the open round does not need the member's update. It can become false, with a new Tag.
-	// HoldSeconds is the time until the round's timeout.
-	IsStandby   bool    `json:"standby,omitzero"`
-	HoldSeconds float64 `json:"hold_seconds"`
+	// TimeoutSeconds is the time until the round's timeout.
+	IsStandby      bool    `json:"standby,omitzero"`
+	TimeoutSeconds float64 `json:"hold_seconds"`
 	// IsSubstitute is true while the open round needs the update of a member that it had not selected.
 	IsSubstitute bool `json:"substitute,omitzero"`
 	// NormBound is the largest L2 norm of the member's saved update, which exceeds Plan.NormBound at a low Weight.

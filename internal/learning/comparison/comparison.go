@@ -47,10 +47,10 @@ func (c Comparison) hasRelevantLoss(report Report) bool {
 	return c.IsPrivate || !report.IsPublic
 }
 
-// isWorse reports whether version has more damage than reference, or a loss that is higher by more than tolerance.
+// isWorse reports whether version has a higher Degradation than reference, or a loss that is higher by more than tolerance.
 func (c Comparison) isWorse(report Report, version, reference uint32, tolerance float64) bool {
 	score, referenceScore := report.Scores[version], report.Scores[reference]
-	return score.Damage > max(protocol.DamageLimit, referenceScore.Damage) ||
+	return score.Degradation > max(protocol.DegradationLimit, referenceScore.Degradation) ||
 		(c.hasRelevantLoss(report) && score.Loss > referenceScore.Loss+tolerance)
 }
 
@@ -200,7 +200,7 @@ func (c Comparison) findRegression(referenceVersion uint32, scoreCount int, tole
 		if hasReference && newest[0] > referenceVersion && !slices.ContainsFunc(newest, isUnchanged) {
 			version := slices.Max(newest)
 			versions, rises = append(versions, version), append(rises, report.Scores[version].Loss-report.Scores[reference].Loss)
-			if report.Scores[version].Damage > protocol.DamageLimit {
+			if report.Scores[version].Degradation > protocol.DegradationLimit {
 				damagedCount++
 			}
 		}
@@ -211,5 +211,5 @@ func (c Comparison) findRegression(referenceVersion uint32, scoreCount int, tole
 	}
 	slices.Sort(versions)
 	slices.Sort(rises)
-	return &protocol.LossRegression{Version: versions[index], ReferenceVersion: referenceVersion, Increase: rises[index], IsDamaged: 2*damagedCount > len(c.Reports)}
+	return &protocol.LossRegression{Version: versions[index], ReferenceVersion: referenceVersion, Increase: rises[index], IsDegraded: 2*damagedCount > len(c.Reports)}
 }

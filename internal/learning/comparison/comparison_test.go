@@ -138,9 +138,9 @@ func TestDamageOutweighsALowerLoss(t *testing.T) {
 	}{{0, 1, false}, {0, 1.1, true}, {3, 2.9, false}, {3, 3.1, true}} {
 		c := createComparison(0, repeatMember(3, nil))
 		for member := range uint32(3) {
-			c.addScore(member, 0, Score{Loss: 2.5, Damage: test.startDamage})
+			c.addScore(member, 0, Score{Loss: 2.5, Degradation: test.startDamage})
 			for _, version := range []uint32{7, 8, 9} {
-				c.addScore(member, version, Score{Loss: 2, Damage: test.damage})
+				c.addScore(member, version, Score{Loss: 2, Degradation: test.damage})
 			}
 		}
 		bestVersion, _ := c.SelectBestVersion([]uint32{0, 7, 8, 9})

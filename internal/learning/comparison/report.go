@@ -13,9 +13,9 @@ const sampleTolerance = 1e-4
 
 // Score is one member's measurement of one version. The fields are those of protocol.Evaluation.
 type Score struct {
-	Loss      float64 `json:"loss"`
-	Damage    float64 `json:"damage,omitzero"`
-	IsPreview bool    `json:"is_preview,omitzero"`
+	Loss        float64 `json:"loss"`
+	Degradation float64 `json:"damage,omitzero"`
+	IsPreview   bool    `json:"is_preview,omitzero"`
 }
 
 // Report has one member's scores, by version, on the one sample that BaseLoss and IsPublic identify.

@@ -60,7 +60,7 @@ export function renderShards(aggregators, entryCounts) {
 export function renderRefusals({ refusals, stale_count: staleCount }, members) {
   const entries = Object.entries(refusals ?? {}).sort((left, right) => right[1] - left[1]);
   const meters = entries.map(([code, count]) => createMeter(code.replaceAll("_", " "), formatCount(count), createBar("warning", count / entries[0][1])));
-  const detail = `${formatCount(sumValues(entries.map(([, count]) => count)))} in this run, besides ${formatCount(staleCount)} stale updates`;
+  const detail = `${formatCount(sumValues(entries.map(([, count]) => count)))}, besides ${formatCount(staleCount)} stale updates`;
   const refused = members.filter(countRefusals).sort((left, right) => countRefusals(right) - countRefusals(left)).slice(0, listedMemberCount);
   const links = refused.map((member) => createElement("span", {}, createMemberButton(member), ` (${formatCount(countRefusals(member))})`));
   updateContent(

@@ -11,6 +11,8 @@ let selectedId;
 
 export const countRefusals = (member) => sumValues(Object.values(member.refusals ?? {}).map((refusals) => refusals.count));
 export const createStateBadge = (member) => createBadge(stateTones[member.display_state] ?? "neutral", member.display_state);
+export const formatTokens = (member) => (member.token_count ? formatCount(member.token_count) : "–");
+export const formatLossGain = (member) => member.loss_gain?.toFixed(3) ?? "–";
 export const formatContact = (member) => (member.last_contact_seconds === undefined ? "–" : `${formatSeconds(member.last_contact_seconds)} ago`);
 
 export function createMemberButton(member) {
@@ -24,8 +26,8 @@ function createFacts(member) {
     "Contracts": formatCount(member.contract_count),
     "Weight in this round": member.weight ? formatCount(member.weight) : "–",
     "Saved": `${member.saved_count} of ${member.eligible_count} rounds`,
-    "Trained tokens": member.token_count ? formatCount(member.token_count) : "–",
-    "Held-out loss gain": member.loss_gain?.toFixed(3) ?? "–",
+    "Trained tokens": formatTokens(member),
+    "Held-out loss gain": formatLossGain(member),
     "Last saved round": member.last_saved_round || "–",
     "Longest gap": member.longest_missed_streak,
     "Stale updates": formatCount(member.stale_count ?? 0),

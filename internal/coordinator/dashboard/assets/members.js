@@ -1,7 +1,7 @@
 // The member table. A refresh sorts the rows, unless the user is reading them.
 
 import { createBar, createElement, formatCount, formatPercent, updateChildren, updateContent } from "./elements.js";
-import { countRefusals, createMemberButton, createStateBadge, formatContact } from "./member-detail.js";
+import { countRefusals, createMemberButton, createStateBadge, formatContact, formatLossGain, formatTokens } from "./member-detail.js";
 
 // Scrolling to the end of the table adds rowBatchSize rows.
 const rowBatchSize = 2000;
@@ -27,9 +27,9 @@ const columns = [
   { title: "State", kind: "", getKey: (member) => member.display_state, format: createStateBadge },
   { title: "Contracts", kind: "number tertiary", getKey: (member) => member.contract_count, format: (member) => formatCount(member.contract_count) },
   { title: "Inclusion", kind: "", getKey: getInclusion, format: formatInclusion },
+  { title: "Tokens", kind: "number tertiary", getKey: (member) => member.token_count ?? 0, format: formatTokens },
+  { title: "Loss gain", kind: "number tertiary", getKey: (member) => member.loss_gain ?? -Infinity, format: formatLossGain },
   { title: "Refused", kind: "number", getKey: countRefusals, format: (member) => highlightText(formatCount(countRefusals(member)), countRefusals(member) > 0) },
-  { title: "Last saved", kind: "number tertiary", getKey: (member) => member.last_saved_round, format: (member) => member.last_saved_round || "–" },
-  { title: "Longest gap", kind: "number tertiary", getKey: (member) => member.longest_missed_streak },
   {
     title: "Last contact", kind: "number secondary", getKey: (member) => member.last_contact_seconds ?? Infinity,
     format: (member) => highlightText(formatContact(member), member.out_of_contact),

@@ -32,7 +32,7 @@ type Baseline struct {
 	IsProvisional bool `json:"is_provisional,omitzero"`
 	// IsPublic is that of the reports.
 	IsPublic bool `json:"is_public,omitzero"`
-	// Deficit is how far the loss must fall to undo the Damage that was known at the first report.
+	// Deficit is how far the loss must fall to undo the Rejection that was known at the first report.
 	Deficit float64 `json:"deficit,omitzero"`
 	// LastChange is the Change of the newest report, and LastRise its rise above the report before, or 0.
 	LastChange float64 `json:"last_change,omitzero"`

@@ -31,7 +31,7 @@ func (v Voters) CountVoters(version uint32) (count int) {
 	return count
 }
 
-// Tally summarizes the votes on a run's versions. Damage and a pause need most voters, and support for a version needs half
+// Tally summarizes the votes on a run's versions. Rejection and a pause need most voters, and support for a version needs half
 // of CountEvaluators, so a missing report supports no side. journal/result-votes.md has the reasons. No method modifies a Tally.
 type Tally struct {
 	// IsPrivate is true if the run requires privacy. Its noise can do small damage, and it has only losses on public text.
@@ -45,14 +45,14 @@ type Tally struct {
 	AcceptedVersion *uint32 `json:"accepted_version,omitempty"`
 	// IsAcceptedByMinority is true if those were fewer than half of the voters, so first reports can undo the acceptance.
 	IsAcceptedByMinority bool `json:"is_accepted_by_minority,omitzero"`
-	// Damage is nil unless most voters found a version after AcceptedVersion clearly worse.
-	Damage *Damage `json:"damage,omitempty"`
+	// Rejection is nil unless most voters found a version after AcceptedVersion clearly worse.
+	Rejection *Rejection `json:"damage,omitempty"`
 	// Regression is zero unless the newest evaluated version has regressed.
 	Regression LossRegression `json:"regression,omitzero"`
 }
 
-// Damage describes the newest version that most voters found clearly worse than the best.
-type Damage struct {
+// Rejection describes the newest version that most voters found clearly worse than the best.
+type Rejection struct {
 	Version uint32 `json:"version"`
 	// Increase is the rise that most voters reported, and BestChange their median Baseline.Change.
 	Increase   float64 `json:"increase"`
@@ -70,9 +70,9 @@ func (t Tally) AddVersion(version uint32, reports map[uint32]Evaluation, voters 
 		switch {
 		case 2*cast.countMatches(vote.isWorse) > voterCount:
 			bestChange := statistics.ComputeMedian(cast.listValues(vote.getEarlierChange))
-			t.Damage = &Damage{Version: version, Increase: findMajorityRise(cast, voterCount), BestChange: bestChange}
+			t.Rejection = &Rejection{Version: version, Increase: findMajorityRise(cast, voterCount), BestChange: bestChange}
 		case len(cast) > 0 && 2*acceptedCount >= evaluatorCount:
-			t.AcceptedVersion, t.IsAcceptedByMinority, t.Damage = &version, 2*acceptedCount < voterCount, nil
+			t.AcceptedVersion, t.IsAcceptedByMinority, t.Rejection = &version, 2*acceptedCount < voterCount, nil
 			if t.isImprovement(cast, version, voters, evaluatorCount) {
 				t.BestVersion = &version
 			}
@@ -142,10 +142,10 @@ func (t Tally) findBaseline(member, version uint32, report Evaluation) (baseline
 	if isFound {
 		started.SampleChangeCount = baseline.SampleChangeCount + 1
 	}
-	if t.Damage != nil {
-		started.Deficit = t.Damage.Increase
+	if t.Rejection != nil {
+		started.Deficit = t.Rejection.Increase
 		if isFound { // All members may change their samples, and then no established one can end a deficit.
-			started.Deficit = max(0, min(t.Damage.Increase, started.Change-t.Damage.BestChange))
+			started.Deficit = max(0, min(t.Rejection.Increase, started.Change-t.Rejection.BestChange))
 		}
 	}
 	return started, true
@@ -161,7 +161,7 @@ func (t Tally) getDrift(report Evaluation) float64 {
 
 // castVotes omits the reports that have nothing to be compared with.
 func (t Tally) castVotes(version uint32, reports map[uint32]Evaluation, voters Voters) votes {
-	cast, suspects := make(votes, len(reports)), []uint32{}
+	cast, provisionalVoters := make(votes, len(reports)), []uint32{}
 	for member, report := range reports {
 		baseline, isNew := t.findBaseline(member, version, report)
 		own := vote{report: report, rise: baseline.computeRise(report), deficit: baseline.Deficit, noise: baseline.Noise}
@@ -172,8 +172,8 @@ func (t Tally) castVotes(version uint32, reports map[uint32]Evaluation, voters V
 		case version == 0:
 			cast[member] = own
 		case isNew && (t.BestVersion == nil || baseline.SampleChangeCount > 1): // No other comparison will become possible.
-			if t.Damage != nil {
-				againstBaseModel.deficit = max(0, -t.Damage.BestChange)
+			if t.Rejection != nil {
+				againstBaseModel.deficit = max(0, -t.Rejection.BestChange)
 			}
 			cast[member] = againstBaseModel
 		case isNew:
@@ -182,18 +182,18 @@ func (t Tally) castVotes(version uint32, reports map[uint32]Evaluation, voters V
 		case own.rise >= 0 || t.BestVersion == nil:
 			cast[member] = againstBaseModel
 		default:
-			cast[member], suspects = own, append(suspects, member)
+			cast[member], provisionalVoters = own, append(provisionalVoters, member)
 		}
 	}
-	t.reviewProvisionalVotes(cast, suspects)
+	t.reviewProvisionalVotes(cast, provisionalVoters)
 	return cast
 }
 
 // reviewProvisionalVotes lets the members that have evaluated a best version judge what preceded a provisional baseline.
-// A deficit only estimates that, so it lapses once most of them accept the version. The loss of suspects falls, but is above
-// the base model's: either earlier damage, or a sample that the adapter does not suit yet. Unless the established members
-// agree, a suspect supports no side.
-func (t Tally) reviewProvisionalVotes(cast votes, suspects []uint32) {
+// A deficit only estimates that, so it lapses once most of them accept the version. The loss of provisionalVoters falls, but is above
+// the base model's: either an earlier regression, or a sample that the adapter does not suit yet. Unless the established members
+// agree, such a voter abstains.
+func (t Tally) reviewProvisionalVotes(cast votes, provisionalVoters []uint32) {
 	established, establishedCount := votes{}, 0
 	for member, baseline := range t.Baselines {
 		if entry, hasVoted := cast[member]; !baseline.IsProvisional {
@@ -208,11 +208,11 @@ func (t Tally) reviewProvisionalVotes(cast votes, suspects []uint32) {
 			cast[member] = entry
 		}
 	}
-	isDamaged := 2*established.countMatches(vote.isWorse) > establishedCount
+	isRejected := 2*established.countMatches(vote.isWorse) > establishedCount
 	isHealthy := 4*established.countMatches(vote.isAccepted) > 3*establishedCount
-	for _, member := range suspects {
+	for _, member := range provisionalVoters {
 		suspect := cast[member]
-		if isDamaged {
+		if isRejected {
 			suspect.rise, suspect.deficit = getChange(suspect.report), 0
 		} else if !isHealthy {
 			suspect.deficit = suspect.getEarlierChange()
