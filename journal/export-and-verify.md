@@ -42,3 +42,9 @@ halved `export`'s time; the operator guide has the current figures.
 
 **Left:** `verify` decodes each update twice, once for the admission check and once for the sum; the entry decoder was 47%
 of its profile. One pass would save about a quarter, but would need a second implementation of the bounds check.
+
+## Old manifests
+
+`verify` kept every manifest, and a map of all update digests to find an update that two rounds list. For 50,000 updates that was 4.7 MB, or 95 bytes each.
+It now keeps the manifests of the recomputed versions and of receipts, and the first 8 bytes of every digest: 0.52 MB. Equal prefixes start a second pass, which
+compares whole digests, so a collision costs time only. A sort on disk would need no memory, but `verify` writes no file. `evidence` keeps only the newest manifests.

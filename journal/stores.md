@@ -100,3 +100,8 @@ with `--fault-kinds`, once, on four cores of a busy machine. Rounds took 6.9 s, 
 | Fault at peak traffic | A store is killed | Gets an empty disk | Is paused | A follower's region is killed | The leader's |
 | --- | --- | --- | --- | --- | --- |
 | Longest round over the median | 1.06 | 1.14 | 1.28 | 1.22 | 1.28 |
+
+## Replacing a coordinator whose stores are down
+
+The old coordinator retires once its replica has another complete copy. With two or more stores, a coordinator takes payloads only if a majority needs it, so with
+all of them down nothing could become complete. Retiring without the wait could drop a copy that counts. The successor now takes the replica's payloads in that case.
