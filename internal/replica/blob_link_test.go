@@ -84,3 +84,14 @@ func TestSourceThatWaitsForItsDiskDoesNotCountAsFailing(t *testing.T) {
 	})
 	require.Empty(t, requester.GetStatus().FailingSources)
 }
+
+func TestLargeBlobAlsoReachesTheFollowerThatGetsNoOffer(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	leader, followers := cluster.findRoles()
+	large := newRandomBlob(16 << 20)
+	require.NoError(t, cluster.submitBlob(leader, large))
+	for _, id := range followers {
+		cluster.requireReplicated(id, []digest.Digest{large.Digest})
+	}
+}

@@ -121,7 +121,10 @@ func (m *member) downloadVersions(ctx context.Context) (err error) {
 // runRounds contributes to each round for which an agent would issue a task.
 func (m *member) runRounds(ctx context.Context) (err error) {
 	defer func() { m.recordOverlap(time.Now()) }()
-	for attemptedRound := uint32(0); err == nil; {
+	if m.unansweredUpload != nil { // An earlier call was canceled.
+		_, err = m.sendUpload(ctx, m.unansweredUpload)
+	}
+	for attemptedRound := m.uploadedRound; err == nil; {
 		var isShifting bool
 		view := m.waitUntil(ctx, func(view *timedView) bool {
 			if isShifting = m.mustAnnounceShift(view); isShifting || m.isWithdrawn || !canContribute(view.View) || view.Round.Round <= attemptedRound {
@@ -193,6 +196,7 @@ func (m *member) contributeUpdate(ctx context.Context, view *timedView) (err err
 		}
 	}
 	uploadStart := time.Now()
+	m.uploadedRound, m.unansweredUpload = update.round, update
 	transferTime, err := m.sendTimedUpload(ctx, update)
 	m.planner.RecordCommit(time.Since(uploadStart) - transferTime)
 	if m.planner.RecordUpload(view.View, transferTime); !m.isOldClient {

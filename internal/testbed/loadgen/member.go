@@ -62,7 +62,9 @@ type member struct {
 	// A pipelined member trains on from submissionTime until pauseTime.
 	submissionTime, pauseTime time.Time
 	lastSavedRound            uint32
-	firstUpload               *upload
+	// uploadedRound is that of the member's last update, which is unansweredUpload until it has a reply.
+	uploadedRound                 uint32
+	firstUpload, unansweredUpload *upload
 }
 
 // upload is a signed update with its record in the history.
@@ -132,6 +134,9 @@ func (m *member) sendUpload(ctx context.Context, update *upload) (client.UploadR
 	checker := m.workload.Checker
 	checker.BeginSubmission(update.submission)
 	result, err := m.client.SubmitTimedUpdate(ctx, m.workload.Run, update.content)
+	if ctx.Err() == nil && update == m.unansweredUpload {
+		m.unansweredUpload = nil
+	}
 	if refusal, ok := errors.AsType[*protocol.Refusal](err); ok && !errors.Is(err, client.ErrUnreachable) {
 		checker.RecordRefusal(update.submission, refusal)
 		m.workload.recorder.addCount(countRefusals)
