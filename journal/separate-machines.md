@@ -24,3 +24,10 @@ Batching those, and stores of 8 cores, are the next steps.
 
 **Not obtained.** The generators' final reports are missing. After the first run, four generators revoked their members one by one, each command invalidating the others' `command_count`, until a timeout ended them;
 they logged that as an availability violation. The second run was stopped before its cleanup. No server was lost in either.
+
+## Second run
+
+**Question.** With batched slices, without the fallback to Reno and with stores of 8 cores, do both workloads publish every 10 s? How long is a round when a store, the leader or the leader's region
+falls silent at peak traffic, and do the final reports have a violation? One machine of 32 cores runs 400M parameters only with 60 members, and 4,000 members only with a tenth of the bytes.
+
+**Smallest cluster.** The goal's 30 servers, whose links the bytes fill for half of a round, and four generators.
