@@ -63,8 +63,9 @@ func TestAcknowledgementLostOnSlowLink(t *testing.T) {
 	require.Positive(t, f.requireNoViolation().Counts["resent_old_updates"])
 	ledger, err := member.ReadLedger(agent.DataDirectory)
 	require.NoError(t, err)
+	// An agent that is on standby when it gets the delta records the selection of its update separately.
 	resolutions := slices.DeleteFunc(ledger.Records, func(record member.LedgerRecord) bool {
-		return record.Round != 2 || record.Event == member.EventAccepted
+		return record.Round != 2 || record.Event == member.EventAccepted || record.Event == member.EventSelected
 	})
 	require.Len(t, resolutions, 1)
 	require.Equal(t, member.EventSaved, resolutions[0].Event)

@@ -110,7 +110,8 @@ func (s *Session) waitForAgents(ctx context.Context) error {
 			return nil
 		}
 		err := s.Workload.CheckNewVersions(ctx)
-		if err == nil && s.options.Network != nil { // An agent on a slow link can be saved from its residual, and then has no task in that round.
+		// An agent that has sent an update from its residual has no task in that round, nor has one that lags on a slow link.
+		if err == nil && (s.options.Network != nil || s.Trainers[index].IsSavedWithoutTask(ctx, version)) {
 			err = s.Workload.RunRounds(ctx, func() bool { return !slices.ContainsFunc(s.Trainers, isUnchecked) })
 		}
 		if err != nil {

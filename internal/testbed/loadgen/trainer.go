@@ -115,6 +115,12 @@ func (t *Trainer) ExpectStateLoss() { t.lossToleranceCount, t.task.ID = lossRepo
 // GetCheckedRound returns the round of the last task at which the residual was checked.
 func (t *Trainer) GetCheckedRound() uint32 { return t.checkedRound.Load() }
 
+// IsSavedWithoutTask reports whether a round after version has saved the agent although no task of such a round was checked.
+func (t *Trainer) IsSavedWithoutTask(ctx context.Context, version uint32) bool {
+	status, err := t.client.GetStatus(ctx)
+	return err == nil && status.LastSavedRound > version && t.GetCheckedRound() <= version
+}
+
 // runTask returns the id of the task that it completed.
 func (t *Trainer) runTask(ctx context.Context, previousID string) (string, error) {
 	if t.isAbsent.Load() {
