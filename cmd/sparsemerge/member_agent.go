@@ -28,7 +28,8 @@ func newMemberAgentCommand() *cobra.Command {
 The agent downloads and verifies versions, keeps the residual, and signs and uploads updates. It retries through
 outages and may be killed at any time. The trainer starts an agent itself unless one is running.
 
-It runs until interrupted, and exits with code 4 once the member is revoked. One directory admits one agent.
+It runs until interrupted, and exits with code 4 once the member is revoked. One directory admits one agent,
+which serves the production run and every experiment.
 With --json, it prints one line with the path of its socket once the trainer can connect.`,
 		Example: "  sparsemerge member agent --directory /var/lib/sparsemerge/member",
 		Args:    cobra.NoArgs,
@@ -45,4 +46,9 @@ With --json, it prints one line with the path of its socket once the trainer can
 		return member.RunAgent(getContext(), options)
 	}
 	return command
+}
+
+// addMemberRunFlag adds --run to a command that runs at a member.
+func addMemberRunFlag(command *cobra.Command) *string {
+	return command.Flags().String("run", "", "the `name` of an experiment (default: the production run)")
 }

@@ -22,11 +22,11 @@ It checks the key, file permissions, each coordinator's reachability and certifi
 or revoked, its policy, the stored state and free disk space. It changes nothing, and exits with code 5 if a check fails.`,
 		Args: cobra.NoArgs,
 	}
-	directory := addMemberDirectoryFlag(command)
+	directory, experiment := addMemberDirectoryFlag(command), addMemberRunFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), memberCommandTimeout)
 		defer cancel()
-		findings := member.RunChecks(ctx, *directory)
+		findings := member.RunChecks(ctx, *directory, *experiment)
 		isPassed := !slices.ContainsFunc(findings, func(finding member.Finding) bool { return finding.Severity == member.SeverityFailure })
 		err := printResult(command, map[string]any{"passed": isPassed, "findings": findings}, func(output io.Writer) {
 			for _, finding := range findings {

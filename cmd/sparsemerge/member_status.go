@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,11 +20,11 @@ func newMemberStatusCommand() *cobra.Command {
 It asks the running agent, or reads the stored state if there is none. It does not contact the cluster.`,
 		Args: cobra.NoArgs,
 	}
-	directory := addMemberDirectoryFlag(command)
+	directory, experiment := addMemberDirectoryFlag(command), addMemberRunFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), memberCommandTimeout)
 		defer cancel()
-		status, err := member.GetStatus(ctx, *directory)
+		status, err := member.GetRunStatus(ctx, *directory, *experiment)
 		if err != nil {
 			return err
 		}
@@ -45,6 +46,9 @@ func printAgentStatus(output io.Writer, status member.Status) {
 	if !status.Run.IsZero() {
 		fmt.Fprintf(output, "Run\t%s\nVersion\t%d\n", status.Run, status.Version)
 		fmt.Fprintf(output, "Rounds\t%d saved, %d missed\n", status.SavedCount, status.MissedCount)
+	}
+	if len(status.Experiments) > 0 {
+		fmt.Fprintf(output, "Experiments\t%s (select one with --run)\n", strings.Join(status.Experiments, ", "))
 	}
 	if download := status.Download; download != nil {
 		fmt.Fprintf(output, "Download\t%s: %s of %s\n", download.Name, formatBytes(download.ReceivedBytes), formatBytes(download.TotalBytes))

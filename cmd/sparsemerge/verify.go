@@ -40,37 +40,6 @@ func newEvidenceCommand() *cobra.Command {
 	return command
 }
 
-func newMemberEvidenceCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "evidence DIRECTORY",
-		Short: "Export the current run's manifests and deltas, with this member's receipts, for `sparsemerge verify`",
-		Args:  cobra.ExactArgs(1),
-	}
-	directory, roundCount := addMemberDirectoryFlag(command), addEvidenceRoundsFlag(command)
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		cluster, err := member.NewClient(*directory)
-		if err != nil {
-			return err
-		}
-		receipts, err := member.ReadReceipts(*directory)
-		if err != nil {
-			return err
-		}
-		ctx, cancel := context.WithTimeout(command.Context(), requestTimeout)
-		defer cancel()
-		view, err := member.ReadView(ctx, *directory, cluster)
-		if err != nil {
-			return err
-		}
-		if view.Run.IsZero() {
-			return protocol.NewRefusal(protocol.CodeNotFound, "the cluster has no run yet")
-		}
-		options := evidence.ExportOptions{Run: view.Run, Version: view.Version, RoundCount: *roundCount, Member: view.Member.ID, Receipts: receipts}
-		return exportEvidence(command, cluster, arguments[0], options)
-	}
-	return command
-}
-
 func exportEvidence(command *cobra.Command, cluster *client.Client, directory string, options evidence.ExportOptions) error {
 	index, err := evidence.ExportEvidence(command.Context(), cluster, directory, options)
 	if err != nil {

@@ -16,24 +16,34 @@ import (
 // routeAbsence announces that the trainer stops.
 const routeAbsence protocol.Route = "POST /v1/absence"
 
+// The causes of routeAbsence are fixed, so that no message with a path or a text reaches the operator.
+const stopCauseNoData, stopCauseFailure = "no_data", "failure"
+
 // stopAnnouncementTimeout bounds the delay of a stop during an outage.
 const stopAnnouncementTimeout = 2 * time.Second
 
 // getAbsenceReason returns why the member does not train, or "".
 func (a *runAgent) getAbsenceReason() string {
-	switch {
+	switch profile := a.store.trainer.getProfile(); {
 	case a.config.isOutsideWindow():
 		return "it is outside its training windows"
+	case profile.HasStopped && profile.StopCause == stopCauseNoData && !a.store.isPrivate():
+		return "its trainer has found no data" // Differential privacy does not cover that fact.
+	case profile.HasStopped && profile.StopCause != "":
+		return "its trainer has failed"
 	case a.isStopping.Load():
 		return "its agent has stopped"
-	case a.store.trainer.getProfile().HasStopped:
+	case profile.HasStopped:
 		return "its trainer has stopped"
 	}
 	return ""
 }
 
-func (a *runAgent) handleAbsence() error {
-	a.store.trainer.recordStop()
+func (a *runAgent) handleAbsence(cause string) error {
+	if cause != "" && cause != stopCauseNoData && cause != stopCauseFailure {
+		return protocol.NewRefusal(protocol.CodeMalformed, "cause is %.40q, expected %q, %q or none", cause, stopCauseNoData, stopCauseFailure)
+	}
+	a.store.trainer.recordStop(cause)
 	return a.store.changeState("absence", func(*state) []LedgerRecord { return nil }) // Each commit stores the trainer's profile.
 }
 
@@ -53,7 +63,7 @@ func (a *runAgent) publishAbsence(ctx context.Context, view *timedView, reason s
 		}
 		return a.cluster.WithdrawFromRun(ctx, view.Run, protocol.Withdrawal{Reason: "it gives up the open round", IsTemporary: true})
 	}
-	isReady := a.store.trainer.getReadiness() == protocol.ReadinessReady && a.getReadiness() == protocol.ReadinessReady
+	isReady := a.store.trainer.getReadiness() == protocol.ReadinessReady && a.getActivity().readiness == protocol.ReadinessReady
 	if view.Member.Declining && (isReady || !view.Member.Away) {
 		return a.cluster.RejoinRun(ctx, view.Run)
 	}

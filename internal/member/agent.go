@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/tcp"
 	"sparsemerge/internal/platform/wait"
@@ -34,11 +37,15 @@ type agent struct {
 	store        *stateStore
 	marks        *markTracker
 	restrictions *restrictionRecorder
-	production   *runAgent
-	group        sync.WaitGroup
+	trimMutex    sync.Mutex
+
+	// runsMutex guards runs, which has the started ones by name.
+	runsMutex sync.Mutex
+	runs      map[string]*runAgent
+	group     sync.WaitGroup
 }
 
-// RunAgent serves the trainer of a member directory until ctx ends, the member is revoked or the state cannot be stored.
+// RunAgent serves the trainers of a member directory until ctx ends, the member is revoked or the state cannot be stored.
 func RunAgent(ctx context.Context, options AgentOptions) error {
 	if _, err := LoadConfig(options.Directory); err != nil {
 		return err
@@ -55,13 +62,24 @@ func RunAgent(ctx context.Context, options AgentOptions) error {
 		return err
 	}
 	defer a.store.collectionTimer.Stop()
-	a.production.startActivities(agentContext, &a.group)
-	a.group.Go(func() { a.recordMarks(agentContext) })
+	production, err := a.startRun(agentContext, "")
+	if err != nil {
+		return err
+	}
+	for experiment := range a.store.current.Load().Experiments {
+		if _, err := a.startRun(agentContext, experiment); err != nil {
+			stop(err)
+		}
+	}
+	a.group.Go(func() { a.recordMarks(agentContext, production.cluster) })
 	a.group.Go(func() { a.restrictions.watchRestrictions(agentContext, a.reportError) })
 	stop(a.serveTrainer(agentContext, options.OnListen))
 	a.group.Wait()
 	if ctx.Err() != nil {
-		a.production.announceStop(ctx)
+		for _, run := range a.listStartedRuns() {
+			a.group.Go(func() { run.announceStop(ctx) })
+		}
+		a.group.Wait()
 		return nil
 	}
 	return context.Cause(agentContext)
@@ -81,7 +99,7 @@ func openAgent(options AgentOptions, stop context.CancelCauseFunc) (*agent, erro
 	if err != nil {
 		return nil, err
 	}
-	a := &agent{key: key, logger: options.Logger, config: new(liveConfig), store: newStateStore(directory, current)}
+	a := &agent{key: key, logger: options.Logger, config: new(liveConfig), runs: map[string]*runAgent{}, store: newStateStore(directory, current)}
 	a.config.Store(&loaded)
 	a.store.link.limiter = tcp.NewLimiter(func() float64 { return a.config.Load().BandwidthLimitMbit })
 	if a.store.stop = stop; options.OnStep != nil {
@@ -89,8 +107,30 @@ func openAgent(options AgentOptions, stop context.CancelCauseFunc) (*agent, erro
 	}
 	a.marks = &markTracker{store: a.store}
 	a.restrictions = &restrictionRecorder{store: a.store, marks: a.marks, key: key}
-	a.production, err = a.openRun(loaded)
-	return a, err
+	return a, a.store.retireDeletedExperiments()
+}
+
+// startRun returns the agent of a run, and on the first call starts its activities, which last until ctx ends.
+func (a *agent) startRun(ctx context.Context, experiment string) (*runAgent, error) {
+	a.runsMutex.Lock()
+	defer a.runsMutex.Unlock()
+	if run := a.runs[experiment]; run != nil {
+		return run, nil
+	}
+	run, err := a.openRun(experiment)
+	if err != nil {
+		return nil, err
+	}
+	a.runs[experiment], run.handler = run, run.newHandler(ctx)
+	run.startActivities(ctx, &a.group)
+	a.group.Go(func() { (&ledgerTrimmer{&a.trimMutex, run.store, run.cluster, run.logger}).enforceLedgerLimit(ctx) })
+	return run, nil
+}
+
+func (a *agent) listStartedRuns() []*runAgent {
+	a.runsMutex.Lock()
+	defer a.runsMutex.Unlock()
+	return slices.Collect(maps.Values(a.runs))
 }
 
 // recoverState returns the directory's state once that is durable.
@@ -111,14 +151,16 @@ func recoverState(directory string) (*state, error) {
 }
 
 func (a *agent) reportError(err error) {
-	a.production.retries.reportError(err)
+	for _, run := range a.listStartedRuns() {
+		run.retries.reportError(err)
+	}
 }
 
 // recordMarks sends each new mark to the cluster until ctx ends. It runs beside the upload, which it would otherwise delay.
-func (a *agent) recordMarks(ctx context.Context) {
+func (a *agent) recordMarks(ctx context.Context, cluster *client.Client) {
 	for a.store.waitUntil(ctx, func() bool { return a.marks.needsRecording() }) {
 		startTime := time.Now()
-		recorded, err := a.production.cluster.RecordStateMark(ctx, a.store.current.Load().getMark())
+		recorded, err := cluster.RecordStateMark(ctx, a.store.current.Load().getMark())
 		if ctx.Err() != nil {
 			return
 		}
@@ -127,7 +169,9 @@ func (a *agent) recordMarks(ctx context.Context) {
 			wait.SleepForDuration(ctx, viewRetryInterval)
 			continue
 		}
-		a.production.planner.RecordRoundTrip(time.Since(startTime))
+		for _, run := range a.listStartedRuns() {
+			run.planner.RecordRoundTrip(time.Since(startTime))
+		}
 		a.marks.recordedMark.Store(&recorded)
 		a.store.changes.NotifySubscribers()
 	}

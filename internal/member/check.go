@@ -42,12 +42,15 @@ const (
 	checkAttemptLimit = 2
 )
 
-// RunChecks finds what would keep the member from taking part. It changes nothing, and works while the agent runs.
-func RunChecks(ctx context.Context, directory string) []Finding {
+// RunChecks finds what would keep the member from taking part in a run. It changes nothing, and works while the agent runs.
+func RunChecks(ctx context.Context, directory, experiment string) []Finding {
 	loaded, key, err := loadIdentity(directory)
+	if err == nil && experiment != "" {
+		err = protocol.ValidateExperiment(experiment)
+	}
 	var cluster *client.Client
 	if err == nil {
-		cluster, err = loaded.newClient(key, clientOptions{})
+		cluster, err = loaded.newClient(key, clientOptions{experiment: experiment})
 	}
 	if err != nil {
 		return []Finding{{Check: "identity", Severity: SeverityFailure, Detail: err.Error()}}
@@ -58,7 +61,7 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 	var group sync.WaitGroup
 	for index, address := range loaded.Coordinators {
 		group.Go(func() {
-			views[index], failures[index] = ReadView(ctx, directory, cluster.SelectReplica(address, checkAttemptLimit))
+			views[index], failures[index] = ReadView(ctx, directory, experiment, cluster.SelectReplica(address, checkAttemptLimit))
 		})
 	}
 	group.Wait()
@@ -79,7 +82,7 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 		findings = append(findings, finding)
 	}
 	if answerIndex < 0 {
-		return append(findings, checkDisk(directory, protocol.Specification{}))
+		return append(findings, checkDisk(directory, experiment, protocol.Specification{}))
 	}
 	findings = append(findings, checkMembership(view, failures[answerIndex]))
 	var specification protocol.Specification
@@ -93,18 +96,24 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 		if findings = append(findings, finding); err == nil {
 			findings = append(findings, checkRunPolicy(directory, loaded, view, encoded))
 		}
+	} else if experiment != "" {
+		findings = append(findings, Finding{
+			Check: "run", Severity: SeverityWarning, Detail: fmt.Sprintf("this member is in no experiment %q; its experiments are %q", experiment, view.Experiments),
+			Fix: "correct --run, or wait until the operator creates it",
+		})
 	}
-	return append(findings, checkState(directory, view), checkDisk(directory, specification))
+	return append(findings, checkState(directory, view), checkDisk(directory, experiment, specification))
 }
 
 // ReadView returns the view to a command that is not the agent. It repeats what the directory's agent reports, or reports
 // an idle member, so that the request changes nothing in the cluster.
-func ReadView(ctx context.Context, directory string, cluster *client.Client) (client.View, error) {
-	status, err := NewTrainerClient(directory).GetStatus(ctx)
+func ReadView(ctx context.Context, directory, experiment string, cluster *client.Client) (client.View, error) {
+	status, err := NewTrainerClient(directory).SelectExperiment(experiment).GetStatus(ctx)
 	if err != nil {
 		status = Status{Readiness: protocol.ReadinessIdle}
 	}
 	cluster.SetRequiredLink(status.RequiredLinkMbit)
+	cluster.SetIdleReason(status.IdleReason)
 	return cluster.PollView(ctx, "", status.Readiness)
 }
 
@@ -167,13 +176,13 @@ func checkState(directory string, view client.View) Finding {
 	case err != nil:
 		return Finding{Check: "state", Severity: SeverityFailure, Detail: err.Error(), Fix: "if the file is damaged, move it away and " + lossFix}
 	}
-	if current.Run.ID != view.Run {
+	if current = current.selectRun(view.Experiment); current.Run.ID != view.Run {
 		current.Run = runState{}
 	}
 	if reason := current.describeLoss(&timedView{View: view}, current.listMissingMarks(view.Member.StateMark)); reason != "" {
 		return Finding{Check: "state", Severity: SeverityWarning, Fix: lossFix, Detail: reason}
 	}
-	if err := checkResidual(directory, current); errors.Is(err, errResidualCorrupt) {
+	if err := checkResidual(directory, view.Experiment, &current.Run); errors.Is(err, errResidualCorrupt) {
 		return Finding{Check: "state", Severity: SeverityWarning, Detail: err.Error(), Fix: lossFix}
 	} else if err != nil {
 		return Finding{Check: "state", Severity: SeverityFailure, Detail: err.Error()}
@@ -181,30 +190,32 @@ func checkState(directory string, view client.View) Finding {
 	return Finding{Check: "state", Severity: SeverityOK, Detail: fmt.Sprintf("%d deltas accepted in the current run", current.Run.AcceptedSequence)}
 }
 
-// checkResidual verifies the files of the residual, unless a running agent has replaced them since it stored current.
-func checkResidual(directory string, current *state) error {
-	stored := current.Run.Residual
-	if stored == nil {
+// checkResidual verifies the files of the residual, unless a running agent has replaced them since it stored run.
+func checkResidual(directory, experiment string, run *runState) error {
+	if run.Residual == nil {
 		return nil
 	}
-	_, loadError := loadResidual(filepath.Join(directory, tensorDirectoryName), &current.Run)
+	_, loadError := loadResidual(getTensorDirectory(directory, experiment), run)
 	if loadError == nil {
 		return nil
 	}
-	later, err := readState(directory)
-	if err != nil || later.Run.ID != current.Run.ID || later.Run.Residual == nil || later.Run.Residual.Number != stored.Number {
+	current, err := readState(directory)
+	if err != nil {
 		return err
+	}
+	if later := current.selectRun(experiment).Run; later.ID != run.ID || later.Residual == nil || later.Residual.Number != run.Residual.Number {
+		return nil
 	}
 	return loadError
 }
 
-func checkDisk(directory string, specification protocol.Specification) Finding {
+func checkDisk(directory, experiment string, specification protocol.Specification) Finding {
 	var system unix.Statfs_t
 	if err := unix.Statfs(directory, &system); err != nil {
 		return Finding{Check: "disk", Severity: SeverityFailure, Detail: fmt.Sprintf("statfs %s: %v", directory, err)}
 	}
 	requiredBytes := peakVectorCount*4*int64(specification.ParameterCount) + specification.CoordinateMap.Size
-	entries, _ := os.ReadDir(filepath.Join(directory, tensorDirectoryName)) // It is absent until the agent first runs.
+	entries, _ := os.ReadDir(getTensorDirectory(directory, experiment)) // It is absent until the agent first runs.
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil {
 			requiredBytes -= info.Size()

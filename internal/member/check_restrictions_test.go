@@ -11,7 +11,7 @@ import (
 )
 
 func (m *testMember) listFailedChecks() (names []string) {
-	for _, finding := range member.RunChecks(m.t.Context(), m.directory) {
+	for _, finding := range member.RunChecks(m.t.Context(), m.directory, "") {
 		if finding.Severity == member.SeverityFailure {
 			names = append(names, finding.Check)
 		}

@@ -153,6 +153,7 @@ func (c Config) saveConfig(directory string) error {
 
 // clientOptions adjust a client. The zero value retries until the context ends.
 type clientOptions struct {
+	experiment   string
 	attemptLimit int
 	onFailure    func(address string, err error)
 	dialContext  func(ctx context.Context, network, address string) (net.Conn, error)
@@ -176,7 +177,7 @@ func (c Config) newClient(key ed25519.PrivateKey, options clientOptions) (*clien
 	}
 	return client.NewClient(client.Config{
 		HTTP: httpClient, CacheHTTP: cacheHTTP, Coordinators: c.Coordinators, Keys: c.GetKeyChain(), StoreKeys: storeKeys,
-		AttemptLimit: options.attemptLimit, OnFailure: options.onFailure, AddRevocations: revocations.AddRevocations,
+		Experiment: options.experiment, AttemptLimit: options.attemptLimit, OnFailure: options.onFailure, AddRevocations: revocations.AddRevocations,
 		ExtraStallTime: time.Duration(c.ExtraStallSeconds) * time.Second,
 	}), nil
 }

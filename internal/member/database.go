@@ -120,9 +120,11 @@ func readDatabase(directory string, read func(current *state, transaction *bbolt
 		if err != nil {
 			return err
 		}
+		for _, run := range current.listRuns() {
+			readUpdateContent(transaction, run.Update, currentKey)
+			readUpdateContent(transaction, run.SavedUpdate, savedKey)
+		}
 		run := &current.Run
-		readUpdateContent(transaction, run.Update, currentKey)
-		readUpdateContent(transaction, run.SavedUpdate, savedKey)
 		if update := run.Update; update != nil && version == "1" {
 			update.Sequence, run.LastUpdateRound, run.IsDecayDue = run.AcceptedSequence, update.Round, update.IsSaved
 		}
@@ -153,9 +155,12 @@ func readUpdateContent(transaction *bbolt.Tx, update *outbox.Update, earlierKey 
 
 // writeState atomically and durably replaces the state with next and appends records to the ledger.
 func writeState(directory string, next *state, records []LedgerRecord) error {
+	var updates []*outbox.Update
+	for _, run := range next.listRuns() {
+		updates = append(updates, run.Update, run.SavedUpdate)
+	}
 	return runTransaction(filepath.Join(directory, databaseFileName), true, func(transaction *bbolt.Tx) error {
-		return errors.Join(putState(transaction, next), putUpdates(transaction.Bucket(updateBucket), next.Run.Update, next.Run.SavedUpdate),
-			appendRecords(transaction.Bucket(ledgerBucket), records))
+		return errors.Join(putState(transaction, next), putUpdates(transaction.Bucket(updateBucket), updates...), appendRecords(transaction.Bucket(ledgerBucket), records))
 	})
 }
 
@@ -243,7 +248,11 @@ func decodeState(content []byte) (*state, error) {
 		return nil, errors.New("the file is damaged: the state does not match its checksum")
 	}
 	current := new(state)
-	return current, json.Unmarshal(content, current)
+	err := json.Unmarshal(content, current)
+	if history := &current.Exclusions; history.IsDiscardDue {
+		history.DiscardEpoch, history.IsDiscardDue = history.DiscardEpoch+1, false
+	}
+	return current, err
 }
 
 func putJSON(bucket *bbolt.Bucket, key []byte, value any) error {

@@ -17,6 +17,8 @@ import (
 	"sparsemerge/internal/member/outbox"
 )
 
+var errMarkUnrecorded = errors.New("the cluster has not recorded the mark of the previous delta")
+
 // DeltaRequest submits the file at a task's ResultPath.
 type DeltaRequest struct {
 	Run       protocol.RunID `json:"run_id"`
@@ -29,6 +31,8 @@ type DeltaRequest struct {
 	StepSeconds float32 `json:"step_seconds,omitempty"`
 	// DataWeight is the factor, at most 1, by which the trainer has multiplied a delta from repeated data. 0 means 1.
 	DataWeight float32 `json:"data_weight,omitempty"`
+	// TokenCount is the number of tokens of the steps, or 0 if the trainer does not report it.
+	TokenCount uint64 `json:"token_count,omitempty"`
 	// VersionDivergence is a released field, which is ignored.
 	VersionDivergence float32 `json:"version_divergence,omitempty"`
 }
@@ -96,7 +100,13 @@ func (d *deltaReceiver) checkRepeatedDelta(run *runState, request DeltaRequest) 
 
 // confirmDelta returns nil once the delta of request is in the residual, and a rollback of the state would be revealed.
 func (d *deltaReceiver) confirmDelta(ctx context.Context, request DeltaRequest) error {
-	if err := d.acceptDelta(request); err != nil {
+	err := d.acceptDelta(request)
+	for errors.Is(err, errMarkUnrecorded) {
+		if err = d.marks.waitForRecordedMark(ctx); err == nil {
+			err = d.acceptDelta(request)
+		}
+	}
+	if err != nil {
 		return err
 	}
 	if err := d.marks.waitForRecordedMark(ctx); err != nil {
@@ -126,6 +136,10 @@ func (d *deltaReceiver) acceptDelta(request DeltaRequest) error {
 	if request.Run == run.ID && request.Sequence >= 1 && request.Sequence <= run.AcceptedSequence {
 		return d.checkRepeatedDelta(run, request)
 	}
+	// Each run can have an open task. With two deltas after the recorded mark, an old copy could overtake the original's generation.
+	if current := d.store.getState(); len(current.Experiments) > 0 && !d.marks.isMarkRecorded(current) {
+		return errMarkUnrecorded
+	}
 	if err := d.guard.applyRestrictions(); err != nil {
 		return err
 	}
@@ -134,7 +148,7 @@ func (d *deltaReceiver) acceptDelta(request DeltaRequest) error {
 		return protocol.NewRefusal(protocol.CodeConflict, "no open task has run_id %s, round %d and sequence %d (accepted_sequence is %d); get a new task",
 			request.Run, request.Round, request.Sequence, run.AcceptedSequence)
 	}
-	privacySequence, err := checkPrivacyLedger(d.store.directory, d.store.getState(), task.Descriptor.Privacy)
+	privacySequence, err := checkPrivacyLedger(d.store.directory, d.store.getState(), &task.Descriptor)
 	if err != nil {
 		return err
 	}
@@ -156,6 +170,7 @@ func (d *deltaReceiver) acceptDelta(request DeltaRequest) error {
 	next := *d.store.getState()
 	next.Run.DataWeight, d.residuals.stepSeconds = request.DataWeight, request.StepSeconds
 	next.Run.AcceptedDelta = &deltaIdentity{Round: request.Round, StepCount: request.StepCount, Scale: request.Scale, Checksum: checksum}
+	next.Run.TokenCount += request.TokenCount
 	next.advanceMark(protocol.StateMark{PrivacySequence: privacySequence})
 	next.AdoptedPrivacyCount = 0 // The ledger has accounted for them.
 	change, needsUpdate := next.Run.AcceptDelta(&task.Descriptor, request.StepCount, getDemand(d.store.view.Load(), &task.Descriptor))

@@ -89,7 +89,7 @@ func (d *downloader) createDownloadContext(ctx context.Context, run protocol.Run
 func (d *downloader) downloadView(ctx context.Context, view *timedView) error {
 	d.runMutex.Lock()
 	defer d.runMutex.Unlock()
-	if current := d.store.getState(); view.Run.IsZero() || current.Run.ID != view.Run || checkRollback(current, view) != nil || d.config.isOutsideWindow() {
+	if current := d.store.getState(); view.Run.IsZero() || current.Run.ID != view.Run || checkRollback(current, view) != nil || d.config.isOutsideWindow() || d.isUnused() {
 		return nil
 	}
 	ctx, cancel := d.createDownloadContext(ctx, view.Run) // enterRun needs runMutex.
@@ -99,4 +99,9 @@ func (d *downloader) downloadView(ctx context.Context, view *timedView) error {
 		return nil //nolint:nilerr // The run has been replaced, the window has ended, or the agent stops.
 	}
 	return err
+}
+
+// isUnused reports whether the run has no trainer, and would take the link from another run.
+func (d *downloader) isUnused() bool {
+	return len(d.store.getState().Experiments) > 0 && d.store.trainer.getReadiness() == protocol.ReadinessIdle
 }

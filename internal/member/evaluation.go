@@ -47,6 +47,10 @@ func (e *evaluationReporter) forwardEvaluation(ctx context.Context, request Eval
 		endGuard(nil)
 		return err
 	}
+	// A count of private steps' tokens depends on the sampled contracts.
+	if request.TokenCount = 0; !e.store.isPrivate() {
+		request.TokenCount = e.store.getState().Run.TokenCount
+	}
 	done := make(chan error, 1)
 	e.isCanceled.Store(false)
 	e.pendingCount.Add(1)

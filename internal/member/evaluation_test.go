@@ -198,13 +198,13 @@ func TestLossThatAHoldRefusesFailsTheNextRequestForTheResult(t *testing.T) {
 		for range 3 {
 			require.Equal(t, protocol.CodeConflict, protocol.GetCode(f.evaluations.forwardEvaluation(t.Context(), request)))
 			require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(f.requestResult()))
-			require.Equal(t, protocol.ReadinessPreparing, f.getReadiness())
+			require.Equal(t, protocol.ReadinessPreparing, f.getActivity().readiness)
 		}
 		require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_UN))
 		require.NoError(t, lock.Close())
 		f.submitLoss()
 		require.NoError(t, f.requestResult())
 		require.Equal(t, []string{"evaluations", "result"}, f.requestNames)
-		require.Equal(t, protocol.ReadinessIdle, f.getReadiness())
+		require.Equal(t, protocol.ReadinessIdle, f.getActivity().readiness)
 	})
 }

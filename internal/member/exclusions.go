@@ -36,7 +36,9 @@ type exclusionHistory struct {
 	// Budget is the member's own budget, which it stated last in BudgetRevision.
 	Budget         ownBudget `json:"budget,omitzero"`
 	BudgetRevision uint64    `json:"budget_revision,omitzero"`
-	// IsDiscardDue holds from an added pattern until the residual is discarded.
+	// DiscardEpoch increases with each added pattern. A run with another epoch must discard its residual.
+	DiscardEpoch uint64 `json:"discard_epoch,omitzero"`
+	// IsDiscardDue is from format versions up to 3. decodeState converts it to an epoch.
 	IsDiscardDue bool `json:"is_discard_due,omitzero"`
 	// Tag is the RestrictionTag of the state's mark.
 	Tag digest.Digest `json:"tag,omitzero"`
@@ -68,7 +70,7 @@ func (h *exclusionHistory) recordBudget(privacy *PrivacyStatus) error {
 }
 
 func (h *exclusionHistory) countAddition() {
-	h.AddedCount, h.IsDiscardDue = max(h.AddedCount, h.AddedCount+1), true // A stolen key can store the largest count.
+	h.AddedCount, h.DiscardEpoch = max(h.AddedCount, h.AddedCount+1), h.DiscardEpoch+1 // A stolen key can store the largest count.
 }
 
 // exclusionFile is the content of exclusionsFileName.

@@ -67,6 +67,11 @@ func (p *policyChecker) recordFirstRun(subject protocol.Subject, offer protocol.
 		return err
 	}
 	if first == nil {
+		for experiment, run := range p.store.current.Load().listRuns() {
+			if experiment != p.store.experiment && run.hasTrained() { // Its agent calls restoreFirstRun.
+				return protocol.NewRefusal(protocol.CodeUnavailable, "%s is being restored from run %s", firstRunFileName, run.ID)
+			}
+		}
 		return writeFirstRun(p.store.directory, firstRun{Subject: subject, Disclosure: offer})
 	}
 	rosterCount, previousMinimum := offer.RosterCount, first.ComputeMinimumUpdates(offer.RosterCount)
@@ -81,11 +86,11 @@ func (r *runState) hasTrained() bool { return r.Task != nil || r.AcceptedSequenc
 
 // inferFirstRun returns run if the member has trained in it, for a directory without firstRunFileName, as one of a
 // release before 0.6.0. What neither its last task nor view states is taken to be the default.
-func inferFirstRun(directory string, run *runState, view client.View) *firstRun {
+func inferFirstRun(tensorDirectory string, run *runState, view client.View) *firstRun {
 	if !run.hasTrained() {
 		return nil
 	}
-	subject, _ := readSubject(directory, run) // Without the file, no later run has the same subject.
+	subject, _ := readSubject(tensorDirectory, run) // Without the file, no later run has the same subject.
 	var disclosures []protocol.Disclosure
 	if view.Run == run.ID {
 		disclosures = listDisclosures(view)
@@ -113,5 +118,5 @@ func (a *runAgent) restoreFirstRun(ctx context.Context, view *timedView) error {
 	if err != nil {
 		return err
 	}
-	return writeFirstRun(a.store.directory, *cmp.Or(first, inferFirstRun(a.store.directory, run, view.View)))
+	return writeFirstRun(a.store.directory, *cmp.Or(first, inferFirstRun(a.store.tensorDirectory, run, view.View)))
 }

@@ -19,7 +19,7 @@ func newTestAgent(t testing.TB, current *state, cluster *client.Client) *runAgen
 	require.NoError(t, err)
 	shared.config.Store(&loaded)
 	shared.marks.viewedMark.Store(new(current.getMark()))
-	run := newRunStore(store)
+	run := newRunStore(store, "")
 	require.NoError(t, run.cleanDirectory())
 	return shared.newRunAgent(run, newRetryLoops(run, slog.New(slog.DiscardHandler)), cmp.Or(cluster, client.NewClient(client.Config{})))
 }

@@ -56,7 +56,9 @@ func (a *runAgent) publishView(view client.View, earlierMark *protocol.StateMark
 	revocations, isChanged := a.storedRevocations.ComputeUnion(view.Revocations)
 	if len(view.Coordinators) > 0 && !slices.Equal(slices.Sorted(slices.Values(view.Coordinators)), slices.Sorted(slices.Values(a.cluster.GetCoordinators()))) {
 		a.cluster.SetCoordinators(view.Coordinators)
-	} else if !isChanged {
+		isChanged = true
+	}
+	if !isChanged || a.store.experiment != "" { // Only the production run's agent writes the file.
 		return nil
 	}
 	stored, err := LoadConfig(a.store.directory) // Reading it again keeps the user's edits.
@@ -73,8 +75,11 @@ func (a *runAgent) publishView(view client.View, earlierMark *protocol.StateMark
 
 // applyView takes every step that view makes possible, except downloads. Each step is skipped when it has nothing to do.
 func (a *runAgent) applyView(ctx context.Context, view *timedView) error {
+	if err := a.restoreFirstRun(ctx, view); err != nil {
+		return err
+	}
 	if view.Run.IsZero() {
-		if a.store.getState().IsRecreated { // Without a run, the missing database had no residual.
+		if a.store.getState().IsRecreated && a.store.experiment == "" { // Without a run, the missing database had no residual.
 			return a.store.changeState("run", func(next *state) []LedgerRecord { next.IsRecreated = false; return nil })
 		}
 		return nil

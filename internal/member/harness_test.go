@@ -1,6 +1,7 @@
 package member_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/format/adapter"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
@@ -78,8 +80,8 @@ type testCluster struct {
 	coordinateMap []byte
 	// coordinateMapHead is the part of it that training needs.
 	coordinateMapHead protocol.BlobReference
-	// baseModel is that of the next run.
-	baseModel string
+	// baseModel and experiment are those of the next run.
+	baseModel, experiment string
 }
 
 func startCluster(t testing.TB) *testCluster {
@@ -102,26 +104,26 @@ func (c *testCluster) createRun(adjust func(*protocol.RunSettings)) {
 		Tensors:       []protocol.Tensor{{Name: "lora_A.weight", Shape: []int{c.parameterCount}, DType: "F32"}},
 		AdapterConfig: fmt.Appendf(nil, `{"base_model_name_or_path": %q}`, c.baseModel),
 	}
-	var attachments [][]byte
 	if c.coordinateMap != nil {
-		specification.FormatVersion, attachments = 2, [][]byte{c.coordinateMap}
+		specification.FormatVersion = 2
 		specification.CoordinateMap = protocol.BlobReference{Digest: digest.ComputeSHA256(c.coordinateMap), Size: int64(len(c.coordinateMap))}
 		if specification.CoordinateMapHead = c.coordinateMapHead; c.coordinateMapHead.Size > 0 {
 			specification.FormatVersion = protocol.PreconditionedSpecificationFormatVersion
 		}
 	}
 	var err error
-	c.run, err = c.Operator.CreateRun(c.t.Context(), "test", settings, specification, generateValues(c.parameterCount, 0), attachments...)
+	request := protocol.RunRequest{Run: protocol.NewRunID(), Name: cmp.Or(c.experiment, "test"), Settings: settings, IsExperiment: c.experiment != ""}
+	c.run, err = c.Operator.SubmitRun(c.t.Context(), request, adapter.Version{Specification: specification, Values: generateValues(c.parameterCount, 0), CoordinateMap: c.coordinateMap})
 	require.NoError(c.t, err)
 }
 
 func (c *testCluster) controlRun(action protocol.RunAction) {
-	_, err := c.Operator.ControlRun(c.t.Context(), "", action)
+	_, err := c.Operator.ControlRun(c.t.Context(), c.experiment, action)
 	require.NoError(c.t, err)
 }
 
 func (c *testCluster) getVersion() uint32 {
-	view, err := c.Operator.Client.GetView(c.t.Context(), "")
+	view, err := c.Operator.Client.SelectExperiment(c.experiment).GetView(c.t.Context(), "")
 	require.NoError(c.t, err)
 	return view.Version
 }
@@ -325,7 +327,7 @@ func (m *testMember) checkVector(vector member.Vector) {
 }
 
 func (m *testMember) readLedger() member.Ledger {
-	ledger, err := member.ReadLedger(m.directory)
+	ledger, err := member.ReadRunLedger(m.directory, m.cluster.experiment)
 	require.NoError(m.t, err)
 	return ledger
 }
@@ -344,10 +346,10 @@ func (m *testMember) checkConservation() {
 		return !slices.ContainsFunc(snapshot.Outbox, func(value float32) bool { return value != 0 })
 	})
 	precedingRounds, hadOutbox, isSelected := map[uint32]uint32{}, map[uint32]bool{}, false
-	for _, record := range snapshot.Records {
+	for _, record := range slices.DeleteFunc(snapshot.Records, func(record member.LedgerRecord) bool { return record.Run != m.cluster.run }) {
 		if record.Event == member.EventAccepted {
 			precedingRounds[record.Round], hadOutbox[record.Round] = savedRound, isSelected
-		} else if record.Event == member.EventSaved && record.Run == m.cluster.run {
+		} else if record.Event == member.EventSaved {
 			savedRound = record.Round
 		}
 		isSelected = record.Event == member.EventSelected

@@ -160,7 +160,7 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	submitOutbox(ctx, directory)
+	submitOutboxes(ctx, directory)
 	newKey, err := loadPendingKey(ctx, directory, joined)
 	if err != nil {
 		return Identity{}, err
@@ -179,29 +179,33 @@ func RotateKey(ctx context.Context, directory string) (Identity, error) {
 	return joined.getIdentity(newKey), promotePendingKey(directory)
 }
 
-// submitOutbox sends a pending update while its key is still valid. A failure costs only that round: the agent learns the
-// outcome from the cluster, and returns an update that was not saved to the residual.
-func submitOutbox(ctx context.Context, directory string) {
-	if current, err := readState(directory); err != nil || current.Run.GetOutbox() == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
-	defer cancel()
-	a, err := openAgent(AgentOptions{Directory: directory, Logger: slog.New(slog.DiscardHandler)}, func(error) { cancel() })
+// submitOutboxes sends the pending updates while their key is still valid. A failure costs only that round: the agent learns
+// the outcome from the cluster, and returns an update that was not saved to the residual.
+func submitOutboxes(ctx context.Context, directory string) {
+	a, err := openAgent(AgentOptions{Directory: directory, Logger: slog.New(slog.DiscardHandler)}, func(error) {})
 	if err != nil {
 		return
 	}
-	run := a.production
-	polled, err := run.cluster.PollView(ctx, "", protocol.ReadinessIdle)
-	if err != nil || run.publishView(polled, nil) != nil {
+	for experiment, stored := range a.store.current.Load().listRuns() {
+		if run, err := a.openRun(experiment); err == nil && stored.GetOutbox() != nil {
+			run.submitOutbox(ctx)
+		}
+	}
+}
+
+func (a *runAgent) submitOutbox(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
+	defer cancel()
+	polled, err := a.cluster.PollView(ctx, "", protocol.ReadinessIdle)
+	if err != nil || a.publishView(polled, nil) != nil {
 		return
 	}
-	view := run.store.view.Load()
-	if checkRollback(run.store.getState(), view) != nil || a.marks.listMissingMarks() != nil {
+	view := a.store.view.Load()
+	if checkRollback(a.store.getState(), view) != nil || a.marks.listMissingMarks() != nil {
 		return
 	}
-	_ = run.uploads.uploadOutbox(ctx, view)
-	_ = run.store.changeState(string(EventReturned), func(next *state) []LedgerRecord {
+	_ = a.uploads.uploadOutbox(ctx, view)
+	_ = a.store.changeState(string(EventReturned), func(next *state) []LedgerRecord {
 		if update := next.Run.getDueUpdate(polled.View, a.key); update != nil && next.Run.IsOutboxUnsent && view.Member.LastSavedRound < update.Round {
 			return []LedgerRecord{next.Run.retractOutbox()} // It cannot be sent after the rotation.
 		}

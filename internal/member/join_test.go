@@ -19,7 +19,7 @@ import (
 )
 
 func findFinding(t testing.TB, directory, checkPrefix string) member.Finding {
-	findings := member.RunChecks(t.Context(), directory)
+	findings := member.RunChecks(t.Context(), directory, "")
 	index := slices.IndexFunc(findings, func(finding member.Finding) bool { return strings.HasPrefix(finding.Check, checkPrefix) })
 	require.GreaterOrEqual(t, index, 0, "no %q in %v", checkPrefix, findings)
 	return findings[index]
@@ -117,7 +117,7 @@ func TestCheckNamesTheFaultAndTheFix(t *testing.T) {
 	require.Contains(t, findFinding(t, t.TempDir(), "identity").Detail, "member join")
 	m := cluster.joinMember("firm", proxy.URL)
 	cluster.createRun(nil)
-	for _, finding := range member.RunChecks(t.Context(), m.directory) {
+	for _, finding := range member.RunChecks(t.Context(), m.directory, "") {
 		require.Equal(t, member.SeverityOK, finding.Severity, finding)
 	}
 

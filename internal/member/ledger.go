@@ -2,7 +2,6 @@ package member
 
 import (
 	"encoding/json"
-	"path/filepath"
 
 	"go.etcd.io/bbolt"
 
@@ -74,16 +73,21 @@ type Ledger struct {
 }
 
 // ReadLedger returns a consistent snapshot of a member directory, also while its agent runs.
-func ReadLedger(directory string) (ledger Ledger, err error) {
+func ReadLedger(directory string) (Ledger, error) {
+	return ReadRunLedger(directory, "")
+}
+
+// ReadRunLedger is ReadLedger with the vectors of an experiment.
+func ReadRunLedger(directory, experiment string) (ledger Ledger, err error) {
 	// The open transaction blocks the next commit, and so the deletion of the residual's files.
 	err = readDatabase(directory, func(current *state, transaction *bbolt.Tx) error {
-		run := &current.Run
+		run := &current.selectRun(experiment).Run
 		ledger = Ledger{Run: run.ID, Outbox: make([]float32, run.ParameterCount)}
 		if ledger.Records, err = readRecords(transaction, ledgerBucket); err != nil {
 			return err
 		}
 		ledger.DeletedCount = int(transaction.Bucket(ledgerBucket).Sequence()) - len(ledger.Records)
-		if ledger.Residual, err = loadResidual(filepath.Join(directory, tensorDirectoryName), run); err != nil || run.Update == nil {
+		if ledger.Residual, err = loadResidual(getTensorDirectory(directory, experiment), run); err != nil || run.Update == nil {
 			return err
 		}
 		entries, err := decodeStoredUpdate(run.Update, run.ParameterCount)

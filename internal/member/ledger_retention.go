@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"sync"
 
 	"go.etcd.io/bbolt"
 
@@ -25,6 +26,7 @@ const (
 
 // ledgerTrimmer deletes the ledger's oldest records.
 type ledgerTrimmer struct {
+	mutex   *sync.Mutex // of all runs
 	store   *runStore
 	cluster *client.Client
 	logger  *slog.Logger
@@ -45,6 +47,8 @@ func (t *ledgerTrimmer) enforceLedgerLimit(ctx context.Context) {
 // trimLedger deletes the oldest records above LedgerRecordLimit. A receipt that its manifest contradicts is evidence
 // against the operator, so it is appended again. One without a manifest may be, so it moves to receiptBucket.
 func (t *ledgerTrimmer) trimLedger(ctx context.Context, view *timedView) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	var expired, disputed, unverified []LedgerRecord
 	err := t.store.runLedgerTransaction(false, func(ledger *bbolt.Bucket) (err error) {
 		cursor := ledger.Cursor()

@@ -73,8 +73,8 @@ func evaluatePolicy(directory string, check policyCheck, current *state, subject
 	}
 }
 
-func readSubject(directory string, run *runState) (protocol.Subject, error) {
-	content, err := os.ReadFile(filepath.Join(directory, tensorDirectoryName, run.getSpecificationName()))
+func readSubject(tensorDirectory string, run *runState) (protocol.Subject, error) {
+	content, err := os.ReadFile(filepath.Join(tensorDirectory, run.getSpecificationName()))
 	if err != nil {
 		return protocol.Subject{}, err
 	}
@@ -98,7 +98,7 @@ func (p *policyChecker) getSubject(run *runState) (protocol.Subject, error) {
 	if cached := p.subject.Load(); cached != nil && cached.run == run.ID {
 		return cached.Subject, nil
 	}
-	subject, err := readSubject(p.store.directory, run)
+	subject, err := readSubject(p.store.tensorDirectory, run)
 	if err == nil {
 		p.subject.Store(&cachedSubject{subject, run.ID})
 	}
@@ -160,7 +160,7 @@ func checkRunPolicy(directory string, loaded Config, view client.View, encodedSp
 	if err := cmp.Or(firstError, err); err != nil {
 		return Finding{Check: "policy", Severity: SeverityFailure, Detail: err.Error()}
 	}
-	check, disclosures := policyCheck{Policy: loaded.Policy, firstRun: cmp.Or(first, inferFirstRun(directory, &current.Run, view))}, listDisclosures(view)
+	check, disclosures := policyCheck{Policy: loaded.Policy, firstRun: cmp.Or(first, inferFirstRun(getTensorDirectory(directory, ""), &current.Run, view))}, listDisclosures(view)
 	if refusal := evaluatePolicy(directory, check, current, subject, listCheckedDisclosures(view)); refusal != nil {
 		return Finding{Check: "policy", Severity: SeverityFailure, Detail: refusal.Cause, Fix: refusal.Fix}
 	}

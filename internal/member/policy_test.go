@@ -34,7 +34,7 @@ func (m *testMember) expectRefusal(lines ...string) {
 	run, err := m.trainer.GetRun(m.t.Context(), protocol.RunID{})
 	require.NoError(m.t, err)
 	require.Equal(m.t, status.PolicyRefusal, run.PolicyRefusal)
-	require.Contains(m.t, member.RunChecks(m.t.Context(), m.directory),
+	require.Contains(m.t, member.RunChecks(m.t.Context(), m.directory, ""),
 		member.Finding{Check: "policy", Severity: member.SeverityFailure, Detail: status.PolicyRefusal.Cause, Fix: status.PolicyRefusal.Fix})
 	err = m.trainer.SubmitEvaluation(m.t.Context(), member.EvaluationRequest{Run: m.cluster.run, Evaluation: protocol.Evaluation{Loss: 1, BaseLoss: 2}})
 	require.Equal(m.t, protocol.CodeConflict, protocol.GetCode(err))

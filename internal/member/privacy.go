@@ -43,7 +43,12 @@ type PrivacyStatus struct {
 	IsLost bool `json:"is_lost"`
 
 	budgetRevision uint64
+	runs           map[string]privacyRunEntry
 	isDamaged      bool
+}
+
+type privacyRunEntry struct {
+	LastRound uint32 `json:"last_round"`
 }
 
 // readPrivacyStatus returns nil for a member that has never asked for privacy or trained with it.
@@ -54,10 +59,11 @@ func readPrivacyStatus(directory string, current *state) *PrivacyStatus {
 	}
 	var ledger struct {
 		PrivacyStatus
-		FormatVersion  int    `json:"format_version"`
-		IsIncomplete   bool   `json:"is_incomplete"`
-		BudgetRevision uint64 `json:"budget_revision"`
-		Checksum       string `json:"checksum"`
+		FormatVersion  int                        `json:"format_version"`
+		IsIncomplete   bool                       `json:"is_incomplete"`
+		BudgetRevision uint64                     `json:"budget_revision"`
+		Runs           map[string]privacyRunEntry `json:"runs"`
+		Checksum       string                     `json:"checksum"`
 	}
 	if err != nil || json.Unmarshal(content, &ledger) != nil || ledger.FormatVersion < 1 || ledger.FormatVersion > privacyLedgerFormatVersion {
 		return &PrivacyStatus{IsLost: true}
@@ -67,6 +73,7 @@ func readPrivacyStatus(directory string, current *state) *PrivacyStatus {
 	_, covered, _ := bytes.Cut(content, []byte(","))
 	checksum := digest.ComputeSHA256(bytes.Join(bytes.Fields(covered), nil))
 	ledger.budgetRevision, ledger.isDamaged = ledger.BudgetRevision, ledger.FormatVersion >= firstVerifiableLedgerVersion && ledger.Checksum != checksum.String()
+	ledger.runs = ledger.Runs
 	return &ledger.PrivacyStatus
 }
 
@@ -90,15 +97,17 @@ func (p *PrivacyStatus) isAlwaysRequired() bool {
 
 // checkPrivacyLedger returns the sequence to commit with a new delta. Every private delta needs a new entry in the
 // ledger, so a trainer without privacy cannot release anything.
-func checkPrivacyLedger(directory string, current *state, runPrivacy protocol.Privacy) (sequence uint64, err error) {
+func checkPrivacyLedger(directory string, current *state, round *protocol.Descriptor) (sequence uint64, err error) {
 	privacy := readPrivacyStatus(directory, current)
-	if privacy == nil || (!privacy.isAlwaysRequired() && !runPrivacy.IsRequired()) {
+	if privacy == nil || (!privacy.isAlwaysRequired() && !round.Privacy.IsRequired()) {
 		return 0, nil
 	}
 	if err := privacy.checkCompleteness(); err != nil {
 		return 0, err
 	}
-	if privacy.Sequence == current.getLedgerSequence() {
+	// The new entry could be that of another run's trainer.
+	isOtherRun := len(current.Experiments) > 0 && privacy.runs[round.Run.String()].LastRound < round.Round
+	if privacy.Sequence == current.getLedgerSequence() || isOtherRun {
 		return 0, protocol.NewRefusal(protocol.CodeMalformed, "this member has a privacy budget, but %s has no entry for the delta", privacyLedgerFileName)
 	}
 	return privacy.Sequence + current.ForeignPrivacyCount, nil
@@ -160,4 +169,10 @@ func (s *runStore) getUpdateEntries() (UpdateEntries, error) {
 		result.Values = append(result.Values, float32(float64(level)*update.LevelValue))
 	}
 	return result, nil
+}
+
+// isPrivate is also true if that is unknown, or if the member has trained with privacy in another run.
+func (s *runStore) isPrivate() bool {
+	view := s.view.Load()
+	return view == nil || getTrainerPrivacy(view.View).IsRequired() || readPrivacyStatus(s.directory, s.getState()) != nil
 }

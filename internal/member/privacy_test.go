@@ -35,7 +35,7 @@ func TestDeltaNeedsANewPrivacyLedgerEntry(t *testing.T) {
 		if test.isRunPrivate {
 			runPrivacy.Epsilon = 8
 		}
-		sequence, err := checkPrivacyLedger(directory, current, runPrivacy)
+		sequence, err := checkPrivacyLedger(directory, current, &protocol.Descriptor{Privacy: runPrivacy})
 		require.Equal(t, test.isRefused, err != nil, name)
 		require.Equal(t, test.expectedSequence, sequence, name)
 		status := readPrivacyStatus(directory, current)

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -27,7 +28,8 @@ type trainerProfile struct {
 	// TaskDuration is the time from the previous task to its delta. A trainer with long steps is silent for that long.
 	TaskDuration time.Duration `json:"task_nanoseconds"`
 	// HasStopped holds from routeAbsence until the next request for a run or a task.
-	HasStopped bool `json:"has_stopped,omitzero"`
+	HasStopped bool   `json:"has_stopped,omitzero"`
+	StopCause  string `json:"stop_cause,omitzero"`
 }
 
 // trainerActivity infers the trainer's readiness from its requests.
@@ -60,10 +62,10 @@ func (t *trainerActivity) recordRunRequest() {
 	t.isPreparing, t.previousTaskID, t.profile.HasStopped = true, "", false
 }
 
-func (t *trainerActivity) recordStop() {
+func (t *trainerActivity) recordStop(cause string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.profile.HasStopped = true
+	t.profile.HasStopped, t.profile.StopCause = true, cause
 }
 
 // resetReadiness makes a trainer that asks for a result idle: no result awaits its evaluation, and no round 1 opens for it.
@@ -166,45 +168,52 @@ func (t *trainerActivity) getReadiness() protocol.Readiness {
 	return protocol.ReadinessIdle
 }
 
-// getReadiness returns what the cluster should wait for.
-func (a *runAgent) getReadiness() protocol.Readiness {
+// activity is what the cluster should wait for, and why the member does not train.
+type activity struct {
+	readiness  protocol.Readiness
+	idleReason string
+}
+
+func (a *runAgent) getActivity() activity {
 	view, run := a.store.view.Load(), &a.store.getState().Run
 	if refusal, _ := a.policy.findRefusal(view); refusal != nil && view != nil && view.Run == run.ID {
-		return protocol.ReadinessIdle
+		return activity{protocol.ReadinessIdle, refusal.Reason}
 	}
 	if outbox := run.GetOutbox(); outbox != nil {
 		if isSignedWith(outbox, a.key) && !a.barrier.isScanPending() { // A scan can take hours.
-			return protocol.ReadinessReady
+			return activity{readiness: protocol.ReadinessReady}
 		}
-		return protocol.ReadinessIdle
+		return activity{protocol.ReadinessIdle, "it cannot send its update"}
 	}
+	isFinished := view != nil && view.RunState == protocol.RunFinished
+	switch readiness := a.store.trainer.getReadiness(); {
 	// A report of an idle member would let the result become final without its loss.
-	if view != nil && view.RunState == protocol.RunFinished && a.evaluations.pendingCount.Load() > 0 {
-		return protocol.ReadinessPreparing
-	}
+	case isFinished && a.evaluations.pendingCount.Load() > 0:
+		return activity{readiness: protocol.ReadinessPreparing}
 	// The result, and so the next run, waits for a preparing trainer. One that is past the finished task does not evaluate.
-	if view != nil && view.RunState == protocol.RunFinished && a.store.trainer.isPastTask(a.tasks.finishedTask.Load()) {
-		return protocol.ReadinessIdle
+	case isFinished && a.store.trainer.isPastTask(a.tasks.finishedTask.Load()):
+		return activity{readiness: protocol.ReadinessIdle}
+	case readiness == protocol.ReadinessIdle || a.config.isOutsideWindow():
+		return activity{protocol.ReadinessIdle, cmp.Or(a.getAbsenceReason(), "no trainer is running")}
+	case isFinished || view == nil || view.Run.IsZero():
+		return activity{readiness: protocol.ReadinessPreparing}
+	case readiness == protocol.ReadinessPreparing:
+		return activity{readiness, "its trainer is reading its data or loading the model"}
+	case view.Run != run.ID || !a.downloads.coordinateMaps.isUsable(run) || !a.downloads.hasCaughtUp(run, view):
+		return activity{protocol.ReadinessPreparing, "it is downloading the adapter"}
 	}
-	if a.config.isOutsideWindow() {
-		return protocol.ReadinessIdle
-	}
-	readiness := a.store.trainer.getReadiness()
-	canTrain := view != nil && view.Run == run.ID && view.RunState != protocol.RunFinished && a.downloads.coordinateMaps.isUsable(run) && a.downloads.hasCaughtUp(run, view)
-	if readiness == protocol.ReadinessReady && !canTrain {
-		return protocol.ReadinessPreparing
-	}
-	return readiness
+	return activity{readiness: protocol.ReadinessReady}
 }
 
-// pollView is one long poll, which it repeats whenever the readiness that it reports changes.
+// pollView is one long poll, which it repeats whenever the activity that it reports changes.
 func (a *runAgent) pollView(ctx context.Context, tag string) (client.View, error) {
 	for {
-		readiness := a.getReadiness()
+		reported := a.getActivity()
+		a.cluster.SetIdleReason(reported.idleReason)
 		pollContext, cancel := context.WithCancel(ctx)
 		go func() {
 			defer cancel()
-			for changed := a.store.changes.GetChannel(); pollContext.Err() == nil && a.getReadiness() == readiness; changed = a.store.changes.GetChannel() {
+			for changed := a.store.changes.GetChannel(); pollContext.Err() == nil && a.getActivity() == reported; changed = a.store.changes.GetChannel() {
 				select {
 				case <-changed:
 				case <-a.evaluations.completions.GetChannel():
@@ -213,7 +222,7 @@ func (a *runAgent) pollView(ctx context.Context, tag string) (client.View, error
 				}
 			}
 		}()
-		view, err := a.cluster.PollView(pollContext, tag, readiness)
+		view, err := a.cluster.PollView(pollContext, tag, reported.readiness)
 		isInterrupted := err != nil && pollContext.Err() != nil && ctx.Err() == nil
 		if cancel(); !isInterrupted {
 			return view, err

@@ -53,13 +53,13 @@ type adapterResult struct {
 
 // resultFetcher downloads the candidates and the result of a run.
 type resultFetcher struct {
-	store        *runStore
-	evaluations  *evaluationReporter
-	tasks        *taskIssuer
-	downloads    *downloader
-	cluster      *client.Client
-	getReadiness func() protocol.Readiness
-	logger       *slog.Logger
+	store       *runStore
+	evaluations *evaluationReporter
+	tasks       *taskIssuer
+	downloads   *downloader
+	cluster     *client.Client
+	getActivity func() activity
+	logger      *slog.Logger
 
 	// finalCandidate is the last candidate of a finished run, until the result is known, which it may be.
 	finalCandidate atomic.Pointer[downloadedVersion]
@@ -119,7 +119,7 @@ func (f *resultFetcher) waitForResult(request *http.Request) (run protocol.RunID
 	if selected, err = f.cluster.WaitForResult(request.Context(), run); err != nil {
 		return run, selected, false, convertMissingRun(run, err)
 	}
-	view, err := f.cluster.PollView(request.Context(), "", f.getReadiness())
+	view, err := f.cluster.PollView(request.Context(), "", f.getActivity().readiness)
 	if err != nil {
 		return run, selected, false, err
 	}

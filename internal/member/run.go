@@ -48,9 +48,6 @@ func getTrainerPrivacy(view client.View) protocol.Privacy {
 
 // enterRun replaces the current run's state if the view names another run, or the directory was enrolled as another member.
 func (a *runAgent) enterRun(ctx context.Context, view *timedView) error {
-	if err := a.restoreFirstRun(ctx, view); err != nil {
-		return err
-	}
 	current := a.store.getState()
 	if current.Run.ID == view.Run && current.Run.Member == view.Member.ID {
 		return a.restoreSpecification(ctx, &current.Run)
@@ -86,6 +83,7 @@ func (a *runAgent) enterRun(ctx context.Context, view *timedView) error {
 				next.RetiredRuns = append(slices.Clone(next.RetiredRuns), previous)
 			}
 		}
+		run.DiscardEpoch = next.Run.DiscardEpoch
 		next.Run = run
 		return records
 	})

@@ -1,11 +1,13 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
 	"math"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,18 +40,26 @@ type runAgent struct {
 	evaluations *evaluationReporter
 	results     *resultFetcher
 
+	handler    http.Handler
 	isStopping atomic.Bool
 	// storedRevocations are those in ConfigFileName. Only watchView uses them.
 	storedRevocations protocol.Revocations
 }
 
 // openRun deletes the run's obsolete files. It starts no activity.
-func (a *agent) openRun(loaded Config) (*runAgent, error) {
-	store := newRunStore(a.store)
-	retries := newRetryLoops(store, a.logger)
-	cluster, err := loaded.newClient(a.key, clientOptions{lockedDirectory: store.directory, dialContext: store.link.dialCounted, onFailure: func(address string, err error) {
-		retries.reportError(fmt.Errorf("%s: %w", address, err))
-	}})
+func (a *agent) openRun(experiment string) (*runAgent, error) {
+	loaded, err := LoadConfig(a.store.directory)
+	if err := cmp.Or(err, checkExperiment(a.store.directory, experiment)); err != nil {
+		return nil, err
+	}
+	store, logger := newRunStore(a.store, experiment), a.logger
+	options := clientOptions{experiment: experiment, lockedDirectory: store.directory, dialContext: store.link.dialCounted}
+	if experiment != "" {
+		options.lockedDirectory, logger = "", logger.With("experiment", experiment) // Only one client stores the key epochs.
+	}
+	retries := newRetryLoops(store, logger)
+	options.onFailure = func(address string, err error) { retries.reportError(fmt.Errorf("%s: %w", address, err)) }
+	cluster, err := loaded.newClient(a.key, options)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +86,7 @@ func (a *agent) newRunAgent(store *runStore, retries *retryLoops, cluster *clien
 	r.updates = &updateScheduler{store: store, guard: guard, residuals: residuals, tasks: r.tasks, config: a.config, planner: planner, updateTimer: updateTimer}
 	r.uploads = &uploader{store: store, marks: marks, guard: guard, losses: r.losses, cluster: cluster, key: key, planner: planner, updateTimer: updateTimer, logger: logger}
 	r.evaluations = &evaluationReporter{store: store, guard: guard, cluster: cluster, logger: logger}
-	r.results = &resultFetcher{store: store, evaluations: r.evaluations, tasks: r.tasks, downloads: r.downloads, cluster: cluster, getReadiness: r.getReadiness, logger: logger}
+	r.results = &resultFetcher{store: store, evaluations: r.evaluations, tasks: r.tasks, downloads: r.downloads, cluster: cluster, getActivity: r.getActivity, logger: logger}
 	return r
 }
 
@@ -87,5 +97,4 @@ func (a *runAgent) startActivities(ctx context.Context, group *sync.WaitGroup) {
 	group.Go(func() { a.retries.followCluster(ctx, a.applyView) })
 	group.Go(func() { a.retries.followCluster(ctx, a.downloads.downloadView) })
 	group.Go(func() { a.retries.followCluster(ctx, a.downloads.completeCoordinateMap) })
-	group.Go(func() { (&ledgerTrimmer{a.store, a.cluster, a.logger}).enforceLedgerLimit(ctx) })
 }

@@ -76,7 +76,7 @@ func (g *sendGuard) guardTransfer(ctx context.Context) (context.Context, context
 
 // getDiscardReason returns why the residual must be discarded, or "".
 func (g *sendGuard) getDiscardReason(history exclusionHistory) (string, error) {
-	if history.IsDiscardDue {
+	if history.DiscardEpoch != g.store.getState().Run.DiscardEpoch {
 		return "an exclusion pattern or a privacy budget was added", nil
 	}
 	_, err := os.Stat(filepath.Join(g.store.runDirectory, discardRequestFileName))
@@ -117,7 +117,7 @@ func (g *sendGuard) applyRestrictions() error {
 		next.Run.DiscardedTaskRound = task.Descriptor.Round
 	}
 	next.Run.ClearMass()
-	next.Run.Residual, next.Run.Task, next.Exclusions.IsDiscardDue = nil, nil, false
+	next.Run.Residual, next.Run.Task, next.Run.DiscardEpoch = nil, nil, next.Exclusions.DiscardEpoch
 	next.advanceMark() // A restore cannot bring the residual back.
 	g.discardCount.Add(1)
 	if err := g.store.commitState("discard", next, records...); err != nil {

@@ -87,7 +87,7 @@ func (a *agent) serveTrainer(ctx context.Context, onListen func(socketPath strin
 		onListen(socketPath)
 	}
 
-	server := &http.Server{Handler: a.production.newHandler(ctx), ReadHeaderTimeout: time.Minute, BaseContext: func(net.Listener) context.Context { return ctx }}
+	server := &http.Server{Handler: a.newHandler(ctx), ReadHeaderTimeout: time.Minute, BaseContext: func(net.Listener) context.Context { return ctx }}
 	go func() { a.store.stop(server.Serve(listener)) }()
 	<-ctx.Done()
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
@@ -114,6 +114,30 @@ func createSocketPath(directory string) (string, error) {
 	}
 	socketDirectory, err := os.MkdirTemp(parent, pattern)
 	return filepath.Join(socketDirectory, socketFileName), err
+}
+
+// newHandler serves the routes of the production run, and below its prefix those of each experiment. An agent of an
+// earlier release thus answers an experiment's trainer with 404, and not with a task of the production run.
+func (a *agent) newHandler(ctx context.Context) http.Handler {
+	serveRun := func(writer http.ResponseWriter, request *http.Request) {
+		experiment := request.PathValue("experiment")
+		if run, err := a.startRun(ctx, experiment); err != nil {
+			writeResponse(writer, nil, err)
+		} else {
+			http.StripPrefix(formatPathPrefix(experiment), run.handler).ServeHTTP(writer, request)
+		}
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", serveRun)
+	mux.HandleFunc(formatPathPrefix("{experiment}")+"/", serveRun)
+	return mux
+}
+
+func formatPathPrefix(experiment string) string {
+	if experiment == "" {
+		return ""
+	}
+	return "/experiments/" + experiment
 }
 
 func (a *runAgent) newHandler(ctx context.Context) http.Handler {
@@ -184,7 +208,9 @@ func (a *runAgent) newHandler(ctx context.Context) http.Handler {
 		defer cancel()
 		return struct{}{}, a.cluster.WithdrawFromRun(callContext, withdrawal.Run, withdrawal.Withdrawal)
 	})
-	handle(routeAbsence, func(*http.Request) (any, error) { return struct{}{}, a.handleAbsence() })
+	handle(routeAbsence, func(request *http.Request) (any, error) {
+		return struct{}{}, a.handleAbsence(request.URL.Query().Get("cause"))
+	})
 	handle(routeUpdate, func(*http.Request) (any, error) { return a.store.getUpdateEntries() })
 	handle(routeDelta, func(request *http.Request) (any, error) {
 		delta, err := decodeRequest[DeltaRequest](request)

@@ -10,7 +10,9 @@ import (
 
 // state is the agent's durable state. A committed state is immutable, including what its pointers refer to.
 type state struct {
-	Run runState `json:"run"`
+	// Run is the production run, except in a result of selectRun.
+	Run         runState            `json:"run"`
+	Experiments map[string]runState `json:"experiments,omitempty"`
 	// RetiredRuns are never entered again.
 	RetiredRuns []protocol.RunID `json:"retired_runs,omitempty"`
 	// IsRecreated is set from the discovery that the database is missing until that loss has been declared.
@@ -35,7 +37,7 @@ type state struct {
 	BytesReceived int64 `json:"bytes_received"`
 }
 
-// runState is the state of the current run. ID is zero before the first run.
+// runState is the state of the current run of one name. ID is zero before the first run.
 type runState struct {
 	ID                protocol.RunID         `json:"id"`
 	Member            uint32                 `json:"member"`
@@ -52,9 +54,13 @@ type runState struct {
 	// Residual is the stored vector of Account, or nil for all zeros.
 	Residual *storedResidual `json:"residual,omitempty"`
 	outbox.Account
+	// TokenCount is the sum over the DeltaRequests.
+	TokenCount uint64 `json:"token_count,omitzero"`
 	// DataWeight is that of the last DeltaRequest.
 	DataWeight float32 `json:"data_weight,omitzero"`
 
+	// DiscardEpoch is that of the exclusionHistory at the last discard.
+	DiscardEpoch uint64 `json:"discard_epoch,omitzero"`
 	// DiscardedTaskRound is the round of the last open task that a discard has dropped.
 	DiscardedTaskRound uint32 `json:"discarded_task_round,omitzero"`
 

@@ -46,7 +46,7 @@ func (d *lossDetector) describeLoss(view *timedView) string {
 // detectLoss discards the residual of a rolled-back disk, because an unknown part of it may have been sent.
 func (d *lossDetector) detectLoss(view *timedView) error {
 	// The first test keeps a download from waiting for the mutex while a delta is being accepted.
-	if d.describeLoss(view) == "" {
+	if d.describeLoss(view) == "" || (d.store.getState().IsRecreated && d.store.experiment != "") { // The production run reports that.
 		return nil
 	}
 	d.store.transitionMutex.Lock()
@@ -56,7 +56,7 @@ func (d *lossDetector) detectLoss(view *timedView) error {
 		return nil
 	}
 	next.Run.Task = nil // Its delta may have been merged too.
-	if missing := d.marks.listMissingMarks(); next.isLossDeclared(view, missing) {
+	if missing := d.marks.listMissingMarks(); next.isLossDeclared(missing) {
 		return d.extendLoss(next, view, missing, reason)
 	}
 	return d.declareLoss(next, max(next.Run.LastSavedRound, view.Member.LastSavedRound), reason)
@@ -78,29 +78,41 @@ func (d *lossDetector) reportLoss(ctx context.Context) error {
 	})
 }
 
-// declareLoss commits next without its residual and outbox, and queues the report to the cluster.
-// The caller holds transitionMutex.
+// declareLoss commits next without its residual and outbox, and queues the report to the cluster. The marks that next
+// adopts are the only evidence of a restore, so the same commit covers the other runs. The caller holds transitionMutex.
 func (d *lossDetector) declareLoss(next state, clusterSavedRound uint32, reason string) error {
-	run := &next.Run
-	if missing := d.marks.listMissingMarks(); missing != nil {
+	missing := d.marks.listMissingMarks()
+	if missing != nil {
 		next.adoptMarks(missing)
 	}
-	run.UnreportedLoss = &protocol.StateLoss{LocalSavedRound: run.LastSavedRound, ClusterSavedRound: clusterSavedRound, Generation: next.Generation}
-	run.ClearMass()
-	run.Residual, run.LastSavedRound = nil, clusterSavedRound
-	run.StateLossCount, run.LossGeneration = run.StateLossCount+1, next.Generation
 	next.IsRecreated = false
+	records := []LedgerRecord{next.Run.dropLostMass(next.Generation, clusterSavedRound, reason)}
+	next = d.store.mergeState(next)
+	for experiment, run := range next.listRuns() {
+		if missing != nil && experiment != d.store.experiment && run.hasTrained() {
+			records, run.Task = append(records, run.dropLostMass(next.Generation, run.LastSavedRound, reason)), nil
+			next.setRun(experiment, run)
+		}
+	}
 	d.logger.Error("state loss: the residual is declared lost and restarts at zero; saved updates are not affected", "reason", reason)
-	return d.store.commitState("loss", next, LedgerRecord{Event: EventLost, Run: run.ID, Round: clusterSavedRound, Reason: reason})
+	return d.store.commitDirectory("loss", next, records...)
+}
+
+func (r *runState) dropLostMass(generation uint64, clusterSavedRound uint32, reason string) LedgerRecord {
+	r.UnreportedLoss = &protocol.StateLoss{LocalSavedRound: r.LastSavedRound, ClusterSavedRound: clusterSavedRound, Generation: generation}
+	r.ClearMass()
+	r.Residual, r.LastSavedRound = nil, clusterSavedRound
+	r.StateLossCount, r.LossGeneration = r.StateLossCount+1, generation
+	return LedgerRecord{Event: EventLost, Run: r.ID, Round: clusterSavedRound, Reason: reason}
 }
 
 // An update or a mark that the agent sent before its directory was restored can be committed after the restored agent has
 // declared the loss. That evidence is no further loss.
 
-// isLossDeclared reports whether the last declared loss covers view and missingMarks: the state has accepted no delta since,
+// isLossDeclared reports whether the last declared loss covers missingMarks: no run has accepted a delta since,
 // and no copy has had one confirmed, which would have left a mark of a later generation.
-func (s *state) isLossDeclared(view *timedView, missingMarks []protocol.StateMark) bool {
-	return view.Member.StateMark != nil && s.Run.LossGeneration > 0 && s.Run.LossGeneration == s.Generation &&
+func (s *state) isLossDeclared(missingMarks []protocol.StateMark) bool {
+	return s.Run.LossGeneration > 0 && s.Run.LossGeneration == s.Generation &&
 		!slices.ContainsFunc(missingMarks, func(mark protocol.StateMark) bool { return mark.Generation > s.Generation })
 }
 

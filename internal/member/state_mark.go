@@ -98,5 +98,5 @@ func (m *markTracker) waitForRecordedMark(ctx context.Context) error {
 	if cause := context.Cause(ctx); protocol.GetCode(cause) == protocol.CodeRevoked {
 		return cause
 	}
-	return protocol.NewRefusal(protocol.CodeUnavailable, "the delta is stored, but the cluster has not recorded its mark; repeat the request")
+	return protocol.NewRefusal(protocol.CodeUnavailable, "the cluster has not recorded the mark of the last delta; repeat the request")
 }

@@ -67,8 +67,9 @@ func (s *stateStore) commitDirectory(step string, next state, records ...LedgerR
 		return err
 	}
 	s.onStep(step + ".after_commit")
-	previous := s.current.Swap(&next)
-	removeOtherFiles(filepath.Join(s.directory, tensorDirectoryName), previous.Run.listFiles(), &next.Run)
+	for experiment, previous := range s.current.Swap(&next).listRuns() {
+		removeOtherFiles(getTensorDirectory(s.directory, experiment), previous.listFiles(), &next.selectRun(experiment).Run)
+	}
 	s.changes.NotifySubscribers()
 	return nil
 }
@@ -114,15 +115,14 @@ func (s *stateStore) repeatOnChange(ctx context.Context, interval time.Duration,
 // runStore is the state, the files and the newest view of one run.
 type runStore struct {
 	*stateStore
-	// runDirectory has what the run's trainer writes.
-	runDirectory, tensorDirectory string
-	trainer                       trainerActivity
-	view                          atomic.Pointer[timedView]
+	experiment, runDirectory, tensorDirectory string
+	trainer                                   trainerActivity
+	view                                      atomic.Pointer[timedView]
 }
 
-func newRunStore(shared *stateStore) *runStore {
-	s := &runStore{stateStore: shared, runDirectory: shared.directory}
-	s.tensorDirectory = filepath.Join(s.runDirectory, tensorDirectoryName)
+func newRunStore(shared *stateStore, experiment string) *runStore {
+	s := &runStore{stateStore: shared, experiment: experiment}
+	s.runDirectory, s.tensorDirectory = getRunDirectory(s.directory, experiment), getTensorDirectory(s.directory, experiment)
 	s.trainer.restoreActivity(&s.getState().Run)
 	return s
 }
@@ -138,18 +138,25 @@ func (s *runStore) cleanDirectory() error {
 }
 
 func (s *runStore) getState() *state {
-	return s.current.Load()
+	return s.current.Load().selectRun(s.experiment)
+}
+
+// mergeState returns the state to store for a successor of getState.
+func (s *runStore) mergeState(next state) state {
+	run := next.Run
+	run.Trainer, next.Run = s.trainer.getProfile(), s.current.Load().Run
+	next.setRun(s.experiment, run)
+	return next
 }
 
 // commitState takes a successor of getState. The caller holds transitionMutex.
 func (s *runStore) commitState(step string, next state, records ...LedgerRecord) error {
-	next.Run.Trainer = s.trainer.getProfile()
-	if s.trainer.readsFiles.Load() && next.Run.Trainer.Mode != ModeLockstep {
+	if s.trainer.readsFiles.Load() && s.trainer.getProfile().Mode != ModeLockstep {
 		defer s.collectionTimer.Reset(collectionDelay)
 	} else {
 		defer s.collectionTimer.Reset(pipelinedCollectionDelay)
 	}
-	return s.commitDirectory(step, next, records...)
+	return s.commitDirectory(step, s.mergeState(next), records...)
 }
 
 // changeState commits the result of change, which receives a copy of the current state.

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -19,7 +20,9 @@ type Status struct {
 	Directory    string `json:"directory"`
 	AgentRunning bool   `json:"agent_running"`
 
-	Run protocol.RunID `json:"run_id,omitzero"`
+	// Experiment is empty in the status of the production run.
+	Experiment string         `json:"experiment,omitzero"`
+	Run        protocol.RunID `json:"run_id,omitzero"`
 	// Version is the newest version that this member has verified.
 	Version          uint32 `json:"version"`
 	TaskID           string `json:"task_id"` // of the task that awaits its delta
@@ -47,14 +50,17 @@ type Status struct {
 
 	MemberState protocol.MemberState `json:"member_state"`
 	RunState    protocol.RunState    `json:"run_state"`
+	// Experiments are those that the operator has opened to this member.
+	Experiments []string `json:"experiments,omitempty"`
 	// Round is the cluster's current round, or 0 between rounds.
 	Round     uint32 `json:"round"`
 	RoundOpen bool   `json:"round_open"`
 	// IsStandby is true while the open round does not need an update of the member.
 	IsStandby bool `json:"standby"`
-	// Readiness is what the agent reports to the cluster.
-	Readiness protocol.Readiness `json:"readiness"`
-	Withdrawn bool               `json:"withdrawn"`
+	// Readiness and IdleReason are what the agent reports to the cluster.
+	Readiness  protocol.Readiness `json:"readiness"`
+	IdleReason string             `json:"idle_reason"`
+	Withdrawn  bool               `json:"withdrawn"`
 	// AbsenceReason is empty unless the member keeps out of the roster until it trains again.
 	AbsenceReason string `json:"absence_reason"`
 	// TrainingSecondsRemaining is the time until the submission of TaskID.
@@ -69,12 +75,17 @@ type Status struct {
 
 // GetStatus asks the directory's agent or, if none runs, reads the stored state.
 func GetStatus(ctx context.Context, directory string) (Status, error) {
+	return GetRunStatus(ctx, directory, "")
+}
+
+// GetRunStatus is GetStatus for an experiment.
+func GetRunStatus(ctx context.Context, directory, experiment string) (Status, error) {
 	loaded, err := LoadConfig(directory)
-	if err != nil {
+	if err := cmp.Or(err, checkExperiment(directory, experiment)); err != nil {
 		return Status{}, err
 	}
 	// The address file of a copied directory names the original's socket.
-	status, err := NewTrainerClient(directory).GetStatus(ctx)
+	status, err := NewTrainerClient(directory).SelectExperiment(experiment).GetStatus(ctx)
 	if !isAgentStopped(err) && (err != nil || isSameFile(status.Directory, directory)) {
 		return status, err
 	}
@@ -85,8 +96,8 @@ func GetStatus(ctx context.Context, directory string) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	policy := &policyChecker{store: newRunStore(newStateStore(directory, current)), config: new(liveConfig)}
-	status = describeState(directory, loaded, current)
+	policy := &policyChecker{store: newRunStore(newStateStore(directory, current), experiment), config: new(liveConfig)}
+	status = policy.store.describeState(loaded, policy.store.getState())
 	status.PolicyRefusal, _ = policy.findRefusal(nil) // `member check` reports the error.
 	return status, nil
 }
@@ -97,12 +108,12 @@ func isAgentStopped(err error) bool {
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
-func describeState(directory string, loaded Config, current *state) Status {
+func (s *runStore) describeState(loaded Config, current *state) Status {
 	run := &current.Run
 	status := Status{
-		Member: loaded.Member, Name: loaded.Name, Directory: directory, Run: run.ID, AcceptedSequence: run.AcceptedSequence,
+		Member: loaded.Member, Name: loaded.Name, Directory: s.directory, Experiment: s.experiment, Run: run.ID, AcceptedSequence: run.AcceptedSequence,
 		LastSavedRound: run.LastSavedRound, SavedCount: run.SavedCount, MissedCount: run.MissedCount, StateLossCount: run.StateLossCount,
-		BytesSent: current.BytesSent, BytesReceived: current.BytesReceived, Privacy: readPrivacyStatus(directory, current),
+		BytesSent: current.BytesSent, BytesReceived: current.BytesReceived, Privacy: readPrivacyStatus(s.directory, current),
 		IsDeltaUnsent: run.isDeltaUnsent(),
 	}
 	if current.ForeignRun == run.ID {
@@ -125,10 +136,12 @@ func describeState(directory string, loaded Config, current *state) Status {
 
 func (a *runAgent) getStatus() Status {
 	current, view := a.store.getState(), a.store.view.Load()
-	status := describeState(a.store.directory, *a.config.Load(), current)
+	status := a.store.describeState(*a.config.Load(), current)
 	status.PolicyRefusal, _ = a.policy.findRefusal(view) // watchPolicy reports the error.
 	status.AgentRunning, status.BytesSent, status.BytesReceived = true, a.store.link.bytesSent.Load(), a.store.link.bytesReceived.Load()
-	status.Readiness, status.Download, status.RequiredLinkMbit = a.getReadiness(), a.downloads.progress.Load(), a.cluster.GetRequiredLink()
+	reported := a.getActivity()
+	status.Readiness, status.IdleReason = reported.readiness, reported.idleReason
+	status.Download, status.RequiredLinkMbit = a.downloads.progress.Load(), a.cluster.GetRequiredLink()
 	status.AbsenceReason = a.getAbsenceReason()
 	if task := current.Run.getOpenTask(); task != nil {
 		status.TrainingSecondsRemaining = a.tasks.getTrainingRemainder(task, view).Seconds()
@@ -138,7 +151,7 @@ func (a *runAgent) getStatus() Status {
 	}
 	if view != nil {
 		status.MemberState, status.RunState, status.RoundOpen, status.Withdrawn = view.Member.State, view.RunState, view.RoundOpen, view.Member.Withdrawn
-		if status.IsStandby = view.Member.IsStandby; view.Round != nil {
+		if status.IsStandby, status.Experiments = view.Member.IsStandby, view.Experiments; view.Round != nil {
 			status.Round = view.Round.Round
 		}
 		next := a.tasks.describeTask(view, current, a.store.trainer.getProfile().Mode)

@@ -17,7 +17,8 @@ func ReportTaskScores(ctx context.Context, directory string, run protocol.RunID,
 	if err != nil {
 		return err
 	}
-	view, err := ReadView(ctx, directory, cluster)
+	experiment := current.findExperiment(run)
+	view, err := ReadView(ctx, directory, experiment, cluster.SelectExperiment(experiment))
 	if err != nil {
 		return explainError(err)
 	}

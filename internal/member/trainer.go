@@ -28,6 +28,7 @@ type TrainerClient struct {
 	Mode  TrainerMode
 	// TakesPreviews admits previews in place of versions.
 	TakesPreviews bool
+	experiment    string
 	http          *http.Client
 }
 
@@ -48,6 +49,13 @@ func NewTrainerClient(directory string) *TrainerClient {
 	}}}
 }
 
+// SelectExperiment returns a client of an experiment, or of the production run if the name is empty.
+func (c *TrainerClient) SelectExperiment(name string) *TrainerClient {
+	selected := *c
+	selected.experiment = name
+	return &selected
+}
+
 // GetRun waits up to 20 seconds for a run other than previous, and returns nil if there is none.
 func (c *TrainerClient) GetRun(ctx context.Context, previous protocol.RunID) (run *RunDescription, err error) {
 	err = c.sendRequest(ctx, routeRun, "?after="+previous.String(), nil, &run)
@@ -60,8 +68,8 @@ func (c *TrainerClient) WithdrawFromRun(ctx context.Context, request WithdrawalR
 }
 
 // AnnounceAbsence takes the member out of the roster until the next request for a task.
-func (c *TrainerClient) AnnounceAbsence(ctx context.Context) error {
-	return c.sendRequest(ctx, routeAbsence, "", nil, new(struct{}))
+func (c *TrainerClient) AnnounceAbsence(ctx context.Context, cause string) error {
+	return c.sendRequest(ctx, routeAbsence, "?cause="+url.QueryEscape(cause), nil, new(struct{}))
 }
 
 // GetTask waits up to 20 seconds for a task whose id differs from previousID, and returns nil if there is none.
@@ -121,7 +129,7 @@ func (c *TrainerClient) sendRequest(ctx context.Context, route protocol.Route, q
 			return err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, route.GetMethod(), "http://agent"+route.FormatPath()+query, &body)
+	request, err := http.NewRequestWithContext(ctx, route.GetMethod(), "http://agent"+formatPathPrefix(c.experiment)+route.FormatPath()+query, &body)
 	if err != nil {
 		return err
 	}
