@@ -36,7 +36,7 @@ func TestAnnouncedAbsenceDelaysNoRoundAndKeepsTheResidual(t *testing.T) {
 			func(m *testMember) { m.startAgent() },
 		},
 		"trainer stops": {
-			func(m *testMember) { require.NoError(m.t, m.trainer.AnnounceAbsence(m.t.Context())) },
+			func(m *testMember) { require.NoError(m.t, m.trainer.AnnounceAbsence(m.t.Context(), "")) },
 			func(*testMember) {},
 		},
 		"window ends": {

@@ -39,3 +39,7 @@ class ContractWithdrawnError(SparsemergeError):
 
 class BudgetExhaustedError(SparsemergeError):
     """The member has left the run, because its privacy budget allows no further step."""
+
+
+class NoDataError(SparsemergeError):
+    """The member's data has nothing to train on."""

@@ -62,7 +62,7 @@ class _RoundCallback(TrainerCallback):
             control.should_training_stop = True
 
 
-def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "text") -> None:
+def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "text", experiment: str = "") -> None:
     """Trains in every round of the current run, and returns with the run's result in `trainer.model`.
 
     The run sets the learning rate and the number of steps. The Trainer keeps its optimizer state between rounds, and
@@ -72,6 +72,7 @@ def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "t
         trainer: A Trainer whose model is a PEFT model with the run's base model and adapter layout.
         member_directory: The directory that `sparsemerge member join` created.
         objective: The name of what the Trainer trains. The run must declare it.
+        experiment: The name of an experiment, or empty for the production run.
     """
     keep_quantized_layers_differentiable(trainer.model)
     # Outside Trainer.train, an evaluation would permanently round the model and the adapter to 16 bits.
@@ -88,14 +89,14 @@ def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "t
     if trainer.pop_callback(ProgressCallback):
         trainer.add_callback(PrinterCallback)
 
-    with Member(member_directory) as member, contextlib.ExitStack() as cleanup:
-        record = RunRecord.resume_run(member.directory, member.get_run().run_id)
+    with Member(member_directory, experiment) as member, contextlib.ExitStack() as cleanup:
+        record = RunRecord.resume_run(member.run_directory, member.get_run().run_id)
         settings = member.get_trainer_settings()
         if trainer.args.bf16 or trainer.args.fp16:
             dtype = torch.bfloat16 if trainer.args.bf16 else torch.float16
             check_precision(trainer.model, settings.probe_tokens, dtype)
         rounds = member.iterate_rounds(trainer.model, tokenizer, evaluate, objective=objective, rewinds_data=True)
-        callback = _RoundCallback(trainer, _iterate_learning_rates(rounds, record, member.directory))
+        callback = _RoundCallback(trainer, _iterate_learning_rates(rounds, record, member.run_directory))
         if callback.learning_rate is None:
             return
         trainer.add_callback(callback)
@@ -112,14 +113,14 @@ def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "t
             )
 
 
-def _iterate_learning_rates(rounds: Iterator[Round], record: RunRecord, member_directory: Path) -> Iterator[float]:
+def _iterate_learning_rates(rounds: Iterator[Round], record: RunRecord, run_directory: Path) -> Iterator[float]:
     for current_round in rounds:
         for _ in current_round.iterate_steps():
             yield current_round.learning_rate
         # The middle of the current pass, whose length can be unknown.
         current_round.epoch_count = record.count_completed_epochs() + 0.5
         if current_round.sequence:  # A stop would drop the change of a standby round, so its batches stay unused.
-            record.write_file(member_directory)
+            record.write_file(run_directory)
 
 
 def _check_trainer(trainer: Trainer) -> None:

@@ -16,9 +16,10 @@ from sparsemerge.agent import tensor_files
 from sparsemerge.agent.client import ObsoleteTaskError, Run, Task
 from sparsemerge.agent.connection import AgentConnection
 from sparsemerge.agent.progress import format_counters
-from sparsemerge.errors import RunReplacedBeforeTrainingError, RunReplacedError, SparsemergeError
+from sparsemerge.errors import NoDataError, RunReplacedBeforeTrainingError, RunReplacedError, SparsemergeError
 from sparsemerge.privacy.requirement import check_training_without_privacy
 from sparsemerge.privacy.withdrawal import request_discard
+from sparsemerge.run_directory import get_run_directory
 from sparsemerge.training.adapter_creation import create_probe_tokens
 from sparsemerge.training.attention import use_attention
 from sparsemerge.training.calibration_text import encode_packaged_text
@@ -52,8 +53,10 @@ class Member:
 
     Args:
         member_directory: The directory that `sparsemerge member join` created.
+        experiment: The name of an experiment, or empty for the production run. Each admits one Member at a time.
 
     Attributes:
+        run_directory: Has the files of that run, such as its result.
         losses: The held-out loss of each version, or of its preview, that the last iterate_rounds has evaluated.
         coordinate_map: The map of that run, if it has one.
         final_task: The agent's description of the last version, once iterate_rounds has finished.
@@ -61,10 +64,11 @@ class Member:
         final_tensors: The plain tensors that the model then holds, before they are rounded to a 16-bit model's dtype.
     """
 
-    def __init__(self, member_directory: str | Path) -> None:
+    def __init__(self, member_directory: str | Path, experiment: str = "") -> None:
         self.directory = Path(member_directory)
+        self.run_directory = get_run_directory(self.directory, experiment)
         self.losses: dict[int, float] = {}
-        self._agent = SharedAgent(self.directory)
+        self._agent = SharedAgent(self.directory, experiment)
         self.coordinate_map: CoordinateMap | None = None
         self.final_tensors: dict[str, torch.Tensor] = {}
         self.final_task: Task | None = None
@@ -74,8 +78,10 @@ class Member:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception: object) -> None:
-        self.close()
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        self._model_changes.close()
+        cause = "no_data" if isinstance(error, NoDataError) else "failure"
+        self._agent.close(cause if isinstance(error, Exception) else "")
 
     def close(self) -> None:
         """Leaves the model an ordinary PEFT model, and stops the agent if this object started it."""
@@ -95,11 +101,11 @@ class Member:
         self._agent.announce_preparation()
 
     def discard_residual(self) -> None:
-        """Discards all training that has not been sent, after a contract was withdrawn.
+        """Discards this run's training that has not been sent, after a contract was withdrawn.
 
         Call it before iterate_rounds, which starts the agent's upload, and train with a new optimizer.
         """
-        run_on_main(lambda: request_discard(self.directory))
+        run_on_main(lambda: request_discard(self.run_directory))
 
     def get_run(self) -> Run:
         """Waits for a run, and returns its `run_id`, `rounds`, `privacy` and this member's `contract_count`."""
@@ -152,6 +158,7 @@ class Member:
         """
         self._model_changes.close()
         if privacy:
+            self._agent.reserve_budget()
             privacy.store_budget(self.directory)
         current_run, self._agent.monitor = self.get_run(), monitor
         if run and run.run_id != current_run.run_id:

@@ -79,10 +79,10 @@ class Consortium:
         with (self.directory / name / "member.toml").open("a") as file:
             file.write("\n".join([*lines, ""]))
 
-    def create_run(self, adapter_directory: Path, **settings: float) -> None:
+    def create_run(self, adapter_directory: Path, *run_flags: str, **settings: float) -> None:
         settings = {"local_steps": 4, "minimum_members": 1, "minimum_updates": 1, **settings}
         flags = [f"--set={key}={value}" for key, value in settings.items()]
-        self.run_command("run", "create", "--adapter", adapter_directory, *flags)
+        self.run_command("run", "create", "--adapter", adapter_directory, *run_flags, *flags)
 
     def get_run(self) -> dict:
         return self.run_command("status")["runs"][-1]

@@ -1,10 +1,14 @@
 """`sparsemerge member check` with the privacy ledgers that the trainer writes."""
 
+import json
+from pathlib import Path
+
 import pytest
 
 from sparsemerge.agent.connection import run_preflight
+from sparsemerge.errors import SparsemergeError
 from sparsemerge.privacy.budget import Budget
-from sparsemerge.privacy.ledger import FILE_NAME, Ledger, RunEntry
+from sparsemerge.privacy.ledger import FILE_NAME, FORMAT_VERSION, Ledger, RunEntry
 
 
 @pytest.mark.parametrize(
@@ -32,3 +36,16 @@ def test_ledger_stays_valid_after_a_conversion_of_its_line_endings(consortium, c
     assert Ledger.read_file(directory) == ledger
     run_preflight(directory)
     assert "privacy: " not in caplog.text
+
+
+@pytest.mark.parametrize("release", ["0.2.0", "0.4.0", "0.5.0"])
+def test_ledger_of_an_earlier_release_is_verified_and_converted(tmp_path, release):
+    content = (Path(__file__).parent / "testdata" / f"privacy-ledger-{release}.json").read_text()
+    path = tmp_path / FILE_NAME
+    path.write_text(content.replace('"sequence": ', '"sequence": 1'))
+    with pytest.raises(SparsemergeError, match="its checksum is wrong"):
+        Ledger.read_file(tmp_path)
+    path.write_text(content)
+    (ledger := Ledger.read_file(tmp_path)).write_file(tmp_path)
+    assert json.loads(path.read_text())["format_version"] == FORMAT_VERSION
+    assert Ledger.read_file(tmp_path) == ledger

@@ -42,14 +42,14 @@ def adapter_directory(base_directory, tmp_path_factory):
 def train_privately(base_directory):
     """Returns a function that trains until the run finishes, or until `stop_round` starts."""
 
-    def train_rounds(directory, stop_round=None, run_step=None, **options):
+    def train_rounds(directory, stop_round=None, run_step=None, experiment="", **options):
         model = create_model(base_directory)
         optimizer = torch.optim.AdamW(model.parameters())
         contracts = torch.randint(50, (40, 3, 1, 16))
         privacy = sparsemerge.PrivateTraining(
             optimizer, contracts, lambda tokens: model(tokens, labels=tokens).loss, batch_size=2, **options
         )
-        with sparsemerge.Member(directory) as member:
+        with sparsemerge.Member(directory, experiment) as member:
             for current_round in member.iterate_rounds(model, privacy=privacy):
                 if current_round.number == stop_round:
                     break
@@ -419,3 +419,33 @@ def test_step_along_the_gradient_does_not_grow_with_the_batch(
         rounds = member.iterate_rounds(model, privacy=privacy)
         privacy.run_step(next(rounds).learning_rate)
     assert -parameter.sum().item() / 2000 == pytest.approx(STABLE_STEP_SIZE / 32**0.5, rel=0.1)
+
+
+def test_two_runs_share_one_budget_and_spend_it_in_turn(consortium, adapter_directory, base_directory, train_privately):
+    directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=4)
+    consortium.create_run(adapter_directory, "--experiment=trial", rounds=2)
+    model = create_model(base_directory)
+    privacy = sparsemerge.PrivateTraining(
+        torch.optim.AdamW(model.parameters()),
+        torch.randint(50, (40, 3, 1, 16)),
+        lambda tokens: model(tokens, labels=tokens).loss,
+        batch_size=2,
+        epsilon=3,
+    )
+    with sparsemerge.Member(directory) as member:
+        for current_round in member.iterate_rounds(model, privacy=privacy):
+            if current_round.number == 2:
+                with pytest.raises(sparsemerge.SparsemergeError, match="another run is spending the privacy budget"):
+                    train_privately(directory, experiment="trial")
+                break
+            for _ in current_round.iterate_steps():
+                privacy.run_step(current_round.learning_rate)
+
+    train_privately(directory, experiment="trial")
+    with pytest.raises(sparsemerge.SparsemergeError, match="budget"):
+        train_privately(directory)
+    ledger = Ledger.read_file(directory)
+    assert [entry.step_count > 0 for entry in ledger.runs.values()] == [True, True]
+    assert ledger.compute_spent_epsilon() == pytest.approx(3, abs=1e-3)
+    assert ledger.compute_spent_epsilon() <= 3

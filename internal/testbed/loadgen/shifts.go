@@ -27,7 +27,7 @@ func (w *Workload) rotateShifts(version uint32) {
 // waitForShift announces the trainer's absence, and returns when that has ended. The agent withdraws at an unknown later time.
 func (t *Trainer) waitForShift(ctx context.Context) error {
 	t.workload.Checker.RecordAbsence(t.member)
-	err := t.client.AnnounceAbsence(ctx)
+	err := t.client.AnnounceAbsence(ctx, "")
 	for err == nil && t.isAbsent.Load() && wait.SleepForDuration(ctx, trainerRetryInterval) {
 		t.workload.Checker.RecordAbsence(t.member)
 	}

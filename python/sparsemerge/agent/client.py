@@ -16,6 +16,7 @@ import numpy
 
 from sparsemerge.agent.binary import find_binary
 from sparsemerge.errors import RevokedError, RunDeclinedError, SparsemergeError
+from sparsemerge.run_directory import get_run_directory
 
 # Exceeds the agent's 20 s long poll, and its time to commit a large delta to a slow disk.
 REQUEST_TIMEOUT_SECONDS = 300
@@ -99,10 +100,11 @@ def start_agent(member_directory: Path, log_file: IO[bytes] | None = None) -> su
 
 
 class AgentClient:
-    """Sends single requests to the agent of one member directory."""
+    """Sends single requests to the agent of one member directory, for its production run or an `experiment`."""
 
-    def __init__(self, member_directory: Path) -> None:
-        self.member_directory = member_directory
+    def __init__(self, member_directory: Path, experiment: str = "") -> None:
+        self.member_directory, self.experiment = member_directory, experiment
+        self.run_directory = get_run_directory(member_directory, experiment)
 
     def get_run(self) -> Run | None:
         """Returns the newest run, or None if there is none within the long poll."""
@@ -165,9 +167,9 @@ class AgentClient:
         """Returns once the cluster has taken the member out of the roster of the run's later rounds."""
         self._send_request("POST", "/v1/withdrawal", body={"run_id": run_id, "reason": reason})
 
-    def announce_absence(self) -> None:
-        """Takes the member out of the roster until the next request for a task."""
-        self._send_request("POST", "/v1/absence", timeout=ABSENCE_TIMEOUT_SECONDS)
+    def announce_absence(self, cause: str = "") -> None:
+        """Takes the member out of the roster until the next request for a task. The operator sees `cause`."""
+        self._send_request("POST", "/v1/absence", query={"cause": cause}, timeout=ABSENCE_TIMEOUT_SECONDS)
 
     def get_update(self) -> dict[str, Any]:
         """Returns the `round`, `indices` and `values` of the current or last saved update."""
@@ -213,7 +215,8 @@ class AgentClient:
                 # A restarted agent can listen at another path.
                 connection.sock.connect((self.member_directory / "agent.address").read_text().strip())
                 content = json.dumps(body) if body else None
-                connection.request(method, f"{path}?{urlencode(query or {})}", content, PROTOCOL_HEADERS)
+                prefix = f"/experiments/{self.experiment}" if self.experiment else ""
+                connection.request(method, f"{prefix}{path}?{urlencode(query or {})}", content, PROTOCOL_HEADERS)
                 with connection.getresponse() as response:
                     if response.status < HTTPStatus.BAD_REQUEST:
                         yield response

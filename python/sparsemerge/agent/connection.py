@@ -15,6 +15,7 @@ from sparsemerge.agent.binary import run_command, stop_process
 from sparsemerge.agent.client import AgentClient, AgentUnavailableError, Task, start_agent
 from sparsemerge.agent.progress import format_wait
 from sparsemerge.errors import RevokedError, SparsemergeError
+from sparsemerge.run_directory import create_run_directory
 
 logger = logging.getLogger(__name__)
 
@@ -30,9 +31,9 @@ MISSING_SOCKET_SECONDS = 10.0
 LOCAL_CHECKS = ("identity", "permissions", "state", "disk")
 
 
-def run_preflight(member_directory: Path) -> None:
+def run_preflight(member_directory: Path, experiment: str = "") -> None:
     """Runs `sparsemerge member check`. Raises SparsemergeError for a local failure, and logs the other findings."""
-    for finding in run_command("member", "check", "--directory", member_directory)["findings"]:
+    for finding in run_command("member", "check", "--directory", member_directory, f"--run={experiment}")["findings"]:
         message = f"{finding['check']}: {finding['detail']}" + (f". Fix: {finding['fix']}" if "fix" in finding else "")
         if finding["severity"] == "failure" and finding["check"] in LOCAL_CHECKS:
             raise SparsemergeError(message)
@@ -40,41 +41,41 @@ def run_preflight(member_directory: Path) -> None:
             logger.warning("%s", message)
 
 
-def acquire_trainer_lock(member_directory: Path) -> BaseFileLock:
-    """Returns the directory's held lock, or raises SparsemergeError if another trainer holds it."""
+def acquire_trainer_lock(run_directory: Path) -> BaseFileLock:
+    """Returns the acquired lock of a run, or raises SparsemergeError if another trainer has it."""
     try:
-        return FileLock(member_directory / "trainer.lock", mode=0o600, thread_local=False).acquire(timeout=0).lock
+        return FileLock(run_directory / "trainer.lock", mode=0o600, thread_local=False).acquire(timeout=0).lock
     except Timeout as error:
-        raise SparsemergeError(f"another trainer is using {member_directory}; stop it first") from error
+        raise SparsemergeError(f"another trainer is using {run_directory}; stop it first") from error
 
 
 class AgentConnection:
-    """Uses the directory's running agent, or starts one. One directory admits one connection, from any threads.
+    """Uses the directory's running agent, or starts one. Each run admits one connection, from any threads.
 
     Attributes:
         task_flags: The flags in the query of each request for a task.
     """
 
-    def __init__(self, member_directory: Path) -> None:
-        run_preflight(member_directory)
-        self.client = AgentClient(member_directory)
+    def __init__(self, member_directory: Path, experiment: str = "") -> None:
+        run_preflight(member_directory, experiment)
+        self.client = AgentClient(member_directory, experiment)
         self.task_flags = ["pipelined", "previews"]
         self._process: subprocess.Popen[bytes] | None = None
         self._process_lock, self._is_closed = threading.Lock(), False
         self._socket_timeout_seconds = MISSING_SOCKET_SECONDS
         self._socket_deadline: float | None = None
-        self._lock = acquire_trainer_lock(member_directory)
+        self._lock = acquire_trainer_lock(create_run_directory(member_directory, experiment))
         # The address file of a copied directory names the socket of the original's agent.
         if not self._is_agent_running():
             (member_directory / "agent.address").unlink(missing_ok=True)
 
-    def close(self) -> None:
-        """Announces the member's absence, and stops the agent if this connection started it."""
+    def close(self, cause: str = "") -> None:
+        """Announces the member's absence with its `cause`, and stops the agent if this connection started it."""
         with self._process_lock:
             self._is_closed = True
-            if not self._process:  # A stopping agent announces it by itself.
+            if cause or not self._process:  # A stopping agent announces it by itself.
                 with contextlib.suppress(SparsemergeError):
-                    self.client.announce_absence()
+                    self.client.announce_absence(cause)
             self._stop_agent()
         self._lock.release()
 

@@ -51,6 +51,8 @@ def format_wait(status: dict[str, Any]) -> str:
         description = f"downloading {download['name']}: {sizes}"
     elif reason := status.get("absence_reason"):
         description = f"this member is away, because {reason}"
+    elif status["run_state"] == "none" and (name := status.get("experiment")):
+        description = f"waiting for the experiment {name!r}; this member is in {status.get('experiments', [])}"
     else:
         states = f"run: {status['run_state'] or 'unknown'}, member: {status['member_state'] or 'unknown'}"
         description = f"waiting for a round ({states})"

@@ -7,8 +7,9 @@ from pathlib import Path
 from sparsemerge.agent.proxy import use_member_proxy
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
 from sparsemerge.commands.scan import add_scan_arguments, open_corpus, run_scan
-from sparsemerge.commands.train import add_directory_argument, add_model_arguments
+from sparsemerge.commands.train import add_model_arguments, add_run_arguments
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.run_directory import get_run_directory
 from sparsemerge.training.benefit_report import create_report, format_report, write_report
 from sparsemerge.training.contract_adaptation import adapt_to_corpus
 from sparsemerge.training.language_model import ModelOptions
@@ -24,7 +25,7 @@ def create_parser() -> argparse.ArgumentParser:
         epilog="The adapted adapter is trained without differential privacy; keep it as private as the contracts.",
     )
     add_scan_arguments(parser)
-    add_directory_argument(parser)
+    add_run_arguments(parser)
     parser.add_argument(
         "--output-directory", type=Path, help="for the adapter and the report (default: DIRECTORY/adapted/RUN-VERSION)"
     )
@@ -48,7 +49,8 @@ def run_adaptation() -> None:
         run_scan(arguments)
         return
     use_member_proxy(arguments.directory)
-    adapter_directory = arguments.directory / "adapter"
+    run_directory = get_run_directory(arguments.directory, arguments.experiment)
+    adapter_directory = run_directory / "adapter"
     record = RunRecord.read_file(adapter_directory)
     if record is None:
         raise SparsemergeError(
@@ -61,9 +63,7 @@ def run_adaptation() -> None:
         )
     if arguments.output_directory and arguments.output_directory.exists() and any(arguments.output_directory.iterdir()):
         raise SparsemergeError(f"--output-directory {arguments.output_directory} is not empty; choose a new directory")
-    output_directory = (
-        arguments.output_directory or arguments.directory / "adapted" / f"{record.run_id}-{record.version}"
-    )
+    output_directory = arguments.output_directory or run_directory / "adapted" / f"{record.run_id}-{record.version}"
     output_directory.mkdir(parents=True, exist_ok=True)
     with open_corpus(arguments) as corpus:
         results = adapt_to_corpus(

@@ -25,6 +25,7 @@ from sparsemerge.documents.selection import Selection, UnreadFile
 from sparsemerge.errors import ContractWithdrawnError
 from sparsemerge.privacy.withdrawal import record_contracts
 from sparsemerge.redaction import load_redactor
+from sparsemerge.run_directory import get_run_directory
 
 logger = logging.getLogger(__name__)
 
@@ -51,7 +52,7 @@ def monitor_corpus(
     redaction_revision = load_redactor(exclusions).revision
     with (
         open_corpus(arguments, file_keys=file_keys, waits=True) as corpus,
-        _open_checker(arguments.directory) as checker,
+        _open_checker(get_run_directory(arguments.directory, arguments.experiment)) as checker,
         contextlib.closing(CorpusMonitor(arguments, corpus, checker, exclusions, redaction_revision, hold)) as monitor,
     ):
         if file_keys is not None:
@@ -115,6 +116,7 @@ class CorpusMonitor:
         hold: UpdateHold,
     ) -> None:
         self._arguments = arguments
+        self._run_directory = get_run_directory(arguments.directory, arguments.experiment)
         self._corpus = corpus
         self._checker, self._checker_mutex = checker, threading.Lock()
         self._exclusions = exclusions
@@ -143,7 +145,7 @@ class CorpusMonitor:
         """Checks every file, in any thread. Returns whether check_contracts may have anything to do."""
         thread = self._thread
         try:
-            with self._checker_mutex, _create_temporary_hold(self._arguments.directory) as hold:
+            with self._checker_mutex, _create_temporary_hold(self._run_directory) as hold:
                 is_changed, _ = self._run_check(self._checker, hold)
         except Exception:  # check_contracts raises it again if it lasts.
             return True
@@ -153,7 +155,7 @@ class CorpusMonitor:
 
     def check_contracts(self) -> None:
         """Checks every file and scans again after a change. Raises ContractWithdrawnError if a contract is gone."""
-        with self._checker_mutex, _create_temporary_hold(self._arguments.directory) as hold:
+        with self._checker_mutex, _create_temporary_hold(self._run_directory) as hold:
             is_changed, _ = self._run_check(self._checker, hold)
             # The thread does not read these, because it would hold all updates beside a busy excluded directory.
             files = [self._unread_files.get() for _ in range(self._unread_files.qsize())]
@@ -172,7 +174,7 @@ class CorpusMonitor:
         Changes during that scan are read by a second one. A file that changes during the second one is dropped, because
         further scans may never end without a change.
         """
-        directory = self._arguments.directory
+        directory = self._run_directory
         if any(self._corpus.iterate_file_checks()):
             self._scan_files()
             if len(dropped_keys := self._corpus.drop_changed_files(self._arguments.data, self._exclusions)):
@@ -201,12 +203,12 @@ class CorpusMonitor:
         # A deleted pattern applies until the next start, at which the agent detects a lost file.
         self._exclusions = list(dict.fromkeys(self._exclusions + list_exclusions(self._arguments)))
         self._redaction_revision = load_redactor(self._exclusions).revision
-        problems_path = self._arguments.directory / PROBLEMS_FILE_NAME
+        problems_path = self._run_directory / PROBLEMS_FILE_NAME
         scan_contracts(self._corpus, self._arguments.data, self._exclusions, problems_path, self.file_keys)
 
     def _report_missing_files(self) -> None:
         """Appends to the report of the last scan, which names only the files that it has listed."""
-        problems_path = self._arguments.directory / PROBLEMS_FILE_NAME
+        problems_path = self._run_directory / PROBLEMS_FILE_NAME
         if paths := list(self._corpus.iterate_missing_paths(self.used_file_keys)):
             with problems_path.open("a", encoding="utf-8") as file:
                 file.writelines(f"{Problem(path, 'skipped', MISSING_FILE_DETAIL)}\n" for path in paths)
@@ -278,9 +280,9 @@ class CorpusMonitor:
         return self._stop_request.is_set()
 
     def _wait_for_change(self) -> None:
-        with _create_temporary_hold(self._arguments.directory) as hold:
+        with _create_temporary_hold(self._run_directory) as hold:
             try:
-                with _open_checker(self._arguments.directory) as checker:
+                with _open_checker(self._run_directory) as checker:
                     while True:
                         has_expired, lapse_count = not self._hold.renew_heartbeat(), self._hold.lapse_count
                         is_changed, duration_seconds = self._run_check(checker, hold, self._hold.renew_heartbeat)

@@ -14,11 +14,12 @@ from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.agent.proxy import use_member_proxy
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
-from sparsemerge.commands.train import add_directory_argument, add_hardware_arguments
+from sparsemerge.commands.train import add_hardware_arguments, add_run_arguments
 from sparsemerge.documents.contracts import Contract
 from sparsemerge.documents.listing import list_files
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.redaction.memorization import GROUP_LIMITS, complete_probe, sample_probes, summarize_completions
+from sparsemerge.run_directory import get_run_directory
 from sparsemerge.training.language_model import ModelOptions
 from sparsemerge.training.saved_adapter import load_saved_trainer, read_plain_values
 
@@ -34,8 +35,8 @@ def create_parser() -> argparse.ArgumentParser:
         epilog="It reads the original files, without exclusions or redactions. Its output quotes them.",
     )
     parser.add_argument("--data", type=Path, action="append", required=True, help="contracts; may be repeated")
-    add_directory_argument(parser)
-    parser.add_argument("--adapter", type=Path, help="directory of a PEFT adapter (default: DIRECTORY/adapter)")
+    add_run_arguments(parser)
+    parser.add_argument("--adapter", type=Path, help="directory of a PEFT adapter (default: the run's result)")
     parser.add_argument(
         "--samples",
         type=parse_positive_integer,
@@ -51,7 +52,7 @@ def create_parser() -> argparse.ArgumentParser:
 
 def measure_memorization(arguments: argparse.Namespace) -> dict[str, Any]:
     """Returns the result of summarize_completions."""
-    directory = arguments.adapter or arguments.directory / "adapter"
+    directory = arguments.adapter or get_run_directory(arguments.directory, arguments.experiment) / "adapter"
     if not (directory / "adapter_model.safetensors").exists():
         raise SparsemergeError(
             f"{directory} has no adapter; pass --adapter, or run sparsemerge-train until the run ends"

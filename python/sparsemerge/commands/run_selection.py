@@ -52,7 +52,7 @@ class RunSelection:
     def __init__(self, connection: AgentConnection, follows: bool, resumes: bool) -> None:
         self._connection = connection
         self._follows = follows
-        self._path = connection.client.member_directory / FILE_NAME
+        self._path = connection.client.run_directory / FILE_NAME
         self._joined = self._read_file()
         self._is_undecided = not self._joined.run_id or (self._joined.is_finished and not resumes)
         self._lock = threading.Lock()
@@ -155,10 +155,10 @@ class RunSelection:
         self._joined = joined
 
 
-def _find_last_record_directory(member_directory: Path) -> Path:
-    """Returns the directory of the newest record, of training or of a delivered result, or else `member_directory`."""
+def _find_last_record_directory(run_directory: Path) -> Path:
+    """Returns the directory of the newest record, of training or of a delivered result, or else `run_directory`."""
     return max(
-        filter(RunRecord.read_file, (member_directory, member_directory / ADAPTER_NAME)),
+        filter(RunRecord.read_file, (run_directory, run_directory / ADAPTER_NAME)),
         key=lambda directory: (directory / run_record.FILE_NAME).stat().st_mtime_ns,
-        default=member_directory,
+        default=run_directory,
     )

@@ -26,8 +26,9 @@ from sparsemerge.documents.listing import Roots, list_roots
 from sparsemerge.documents.parallel_reading import read_files
 from sparsemerge.documents.quarantine import describe_quarantine
 from sparsemerge.documents.selection import Candidate, Selection
-from sparsemerge.errors import SparsemergeError
+from sparsemerge.errors import NoDataError, SparsemergeError
 from sparsemerge.redaction import add_redaction_arguments, list_redaction_lines
+from sparsemerge.run_directory import create_run_directory, is_member_directory
 
 logger = logging.getLogger(__name__)
 
@@ -64,7 +65,8 @@ def add_selection_arguments(parser: argparse.ArgumentParser, requires_data: bool
 
 
 def add_scan_arguments(parser: argparse.ArgumentParser, requires_data: bool = True) -> None:
-    """Adds the flags that run_scan and open_corpus read, apart from --directory."""
+    """Adds the flags that run_scan and open_corpus read, apart from --directory and --run."""
+    parser.set_defaults(experiment="")
     add_selection_arguments(parser, requires_data)
     parser.add_argument("--scan-only", action="store_true", help="read the contracts, report problems and exit")
     parser.add_argument(
@@ -78,7 +80,7 @@ def run_scan(arguments: argparse.Namespace) -> None:
     """Implements --scan-only and --print-text. Neither needs a member directory, and neither creates one."""
     if arguments.print_text:
         _print_contracts(arguments)
-    elif (arguments.directory / "member.toml").exists():
+    elif is_member_directory(arguments.directory):
         with open_corpus(arguments):
             pass
     else:
@@ -93,11 +95,11 @@ def run_scan(arguments: argparse.Namespace) -> None:
 def open_corpus(
     arguments: argparse.Namespace, file_keys: FileKeys | None = None, waits: bool = False
 ) -> Iterator[Corpus]:
-    """Locks and updates the corpus in the member directory. Raises SparsemergeError if it is empty.
+    """Locks and updates the corpus in the run's directory. Raises SparsemergeError if it is empty.
 
     With `waits`, a corpus that another process has locked is awaited instead of refused.
     """
-    directory = arguments.directory
+    directory = create_run_directory(arguments.directory, arguments.experiment)
     file_lock = filelock.FileLock(directory / "corpus.lock", mode=0o600)
     try:
         lock = file_lock.acquire(timeout=1)
@@ -180,7 +182,7 @@ def _check_counts(contract_count: int, problem_counts: Mapping[str, int], roots:
         notes.append("--exclude also withholds the originals of a backup, unlike --skip")
     if not contract_count:
         message = f"{', '.join(map(str, list_roots(roots)))} has no contracts to train on"
-        raise SparsemergeError("; ".join([message, "check --data and the messages above", *notes]))
+        raise NoDataError("; ".join([message, "check --data and the messages above", *notes]))
     for note in notes:
         logger.warning("%s", note)
 

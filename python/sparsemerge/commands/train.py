@@ -23,7 +23,8 @@ from sparsemerge.errors import (
     SparsemergeError,
 )
 from sparsemerge.privacy.budget import Budget
-from sparsemerge.privacy.ledger import release_unknown_budget, store_own_budget
+from sparsemerge.privacy.ledger import lock_ledger, release_unknown_budget, store_own_budget
+from sparsemerge.run_directory import create_run_directory, is_member_directory
 
 logger = logging.getLogger("sparsemerge.commands.train")  # __name__ is "__main__" under torchrun.
 
@@ -37,7 +38,7 @@ def create_parser() -> argparse.ArgumentParser:
         "Exit codes: 0 run finished, 1 failure, 2 invalid command line, 4 member revoked, 130 interrupted.",
     )
     add_scan_arguments(parser)
-    add_directory_argument(parser)
+    add_run_arguments(parser)
     parser.add_argument("--follow", action="store_true", help="when a run ends, wait for the next one and join it")
     parser.add_argument(
         "--resume",
@@ -79,6 +80,19 @@ def add_directory_argument(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def add_run_arguments(parser: argparse.ArgumentParser) -> None:
+    """Adds --directory and --run."""
+    add_directory_argument(parser)
+    parser.add_argument(
+        "--run",
+        "--experiment",  # torchrun takes --run for an abbreviation of its own flag.
+        dest="experiment",
+        default="",
+        metavar="NAME",
+        help="an experiment (default: the production run)",
+    )
+
+
 def add_model_arguments(parser: argparse.ArgumentParser) -> None:
     """Adds --batch-size and the flags that ModelOptions.from_arguments reads."""
     parser.add_argument("--base-model", help="local copy of the run's base model (default: download it by name)")
@@ -111,18 +125,21 @@ def run_trainer() -> None:
         run_scan(arguments)
         return
     use_member_proxy(arguments.directory)
-    hold = UpdateHold(arguments.directory)
+    run_directory = create_run_directory(arguments.directory, arguments.experiment)
+    hold = UpdateHold(run_directory)
     is_main_process = os.environ.get("RANK", "0") == "0"
-    if is_main_process and (arguments.directory / "member.toml").exists():  # Otherwise Member reports the cause.
-        _store_restrictions(arguments, hold)
+    if is_main_process and is_member_directory(arguments.directory):  # Otherwise Member reports the cause.
+        _store_restrictions(arguments, run_directory, hold)
     _train_in_runs(arguments, hold)
 
 
-def _store_restrictions(arguments: argparse.Namespace, hold: UpdateHold) -> None:
+def _store_restrictions(arguments: argparse.Namespace, run_directory: Path, hold: UpdateHold) -> None:
     """Precedes the import of PyTorch, during which the trainer may be killed, and the start of the agent."""
     with contextlib.ExitStack() as resources:
-        resources.callback(acquire_trainer_lock(arguments.directory).release)
+        resources.callback(acquire_trainer_lock(run_directory).release)
         hold.begin_scan()  # A contract may have been withdrawn since the last start.
+        if arguments.epsilon is not None or arguments.no_epsilon:
+            resources.callback(lock_ledger(arguments.directory).release)
         if arguments.epsilon is not None:
             store_own_budget(arguments.directory, Budget(arguments.epsilon))
         elif arguments.no_epsilon:
@@ -166,7 +183,7 @@ def _train_in_runs(arguments: argparse.Namespace, hold: UpdateHold) -> None:
                 train_on_corpus(
                     member,
                     run,
-                    resources.enter_context(contextlib.closing(Corpus(member.directory / "corpus.sqlite"))),
+                    resources.enter_context(contextlib.closing(Corpus(member.run_directory / "corpus.sqlite"))),
                     monitors[0] if monitors else None,
                     lambda: selections[0].record_training(),
                     ModelOptions.from_arguments(arguments),
@@ -183,7 +200,7 @@ def _train_in_runs(arguments: argparse.Namespace, hold: UpdateHold) -> None:
     with processes.join_process_group():
         if processes.get_rank():
             logging.getLogger("sparsemerge").setLevel(logging.ERROR)
-        with Member(arguments.directory) as member:
+        with Member(arguments.directory, arguments.experiment) as member:
             processes.run_on_main(lambda: member.get_connection().task_flags.append("scanning"))
             processes.run_on_main(
                 lambda: selections.append(RunSelection(member.get_connection(), arguments.follow, arguments.resume))

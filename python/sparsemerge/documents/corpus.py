@@ -21,6 +21,7 @@ from sparsemerge.documents.listing import Roots, resolve_data_directories
 from sparsemerge.documents.quarantine import load_approved_keys
 from sparsemerge.documents.selection import Selection, UnreadFile
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.run_directory import find_member_directory
 
 FILE_CHECKS_PER_QUERY = 1000
 # Private training ignores `is_held_out`. This selects the passages that it reads in neither a contract nor its drafts.
@@ -44,10 +45,10 @@ class CorpusSummary:
 
 
 class Corpus:
-    """The passages at `database_path`, which only its owner can read."""
+    """The passages at `database_path`, which only its owner can read. `directory` is the member's."""
 
     def __init__(self, database_path: Path) -> None:
-        self._path, self.directory = database_path, database_path.parent
+        self.path, self.directory = database_path, find_member_directory(database_path.parent)
         self.data_directories: list[str] = []  # The real paths of the last scan's roots.
         with self._translate_errors():
             self._database = CorpusDatabase(database_path)
@@ -194,7 +195,7 @@ class Corpus:
             message = f"cannot update the corpus in {self.directory}, which needs 1.4 times the size of the text"
             raise SparsemergeError(f"{message}: {error}") from error
         except sqlite3.DatabaseError as error:
-            raise SparsemergeError(f"cannot read {self._path}: {error}; delete it to rebuild it") from error
+            raise SparsemergeError(f"cannot read {self.path}: {error}; delete it to rebuild it") from error
 
     def _check_dependencies(self) -> Iterator[tuple[int, bool]]:
         query = "SELECT id, approval_key FROM files WHERE approval_key IS NOT NULL AND contract_count"

@@ -7,6 +7,8 @@ import math
 import time
 from pathlib import Path
 
+from filelock import BaseFileLock, FileLock, Timeout
+
 from sparsemerge.durable import replace_file
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.privacy.budget import ORDERS, Budget, convert_to_epsilon
@@ -21,6 +23,16 @@ def create_ledger_error(directory: Path, cause: str) -> SparsemergeError:
         f"the privacy ledger {directory / FILE_NAME} {cause}, so the spent budget is unknown and this member does not "
         "train; restore its newest copy"
     )
+
+
+def lock_ledger(directory: Path) -> BaseFileLock:
+    """Returns the acquired lock. A round is planned long before it is charged, so only one run spends at a time."""
+    try:
+        return FileLock(directory / "privacy-ledger.lock", mode=0o600, thread_local=False).acquire(timeout=0).lock
+    except Timeout as error:
+        raise SparsemergeError(
+            f"the trainer of another run is spending the privacy budget of {directory}; stop it first"
+        ) from error
 
 
 @dataclasses.dataclass
@@ -123,7 +135,7 @@ class Ledger:
 def store_own_budget(directory: Path, budget: Budget) -> None:
     """Makes `budget` the limit over all runs. From then on the agent sends nothing that was trained without privacy.
 
-    The caller must hold the directory's trainer lock.
+    The caller must hold the lock of lock_ledger.
     """
     ledger = Ledger.read_file(directory) or Ledger(budget, "member")
     ledger.budget_source = "member"
@@ -140,7 +152,7 @@ def store_own_budget(directory: Path, budget: Budget) -> None:
 def release_unknown_budget(directory: Path) -> None:
     """Records that a run, and not the member, has set the limit of a ledger of format version 1.
 
-    The caller must hold the directory's trainer lock.
+    The caller must hold the lock of lock_ledger.
     """
     if not (ledger := Ledger.read_file(directory)):
         return

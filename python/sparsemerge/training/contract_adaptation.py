@@ -16,6 +16,7 @@ from tqdm import tqdm
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.privacy import ledger
+from sparsemerge.run_directory import find_member_directory
 from sparsemerge.training.adaptation import STANDALONE_ADAM_BETAS, adapt_version, count_adaptation_steps, train_alone
 from sparsemerge.training.adapter_creation import calibrate_model
 from sparsemerge.training.contract_training import iterate_training_examples
@@ -92,7 +93,7 @@ def adapt_to_corpus(
     """Saves the adapted PEFT adapter. Returns, by model name, the step count and the loss of each test contract."""
     trainer, tokenizer, settings, layout = load_saved_trainer(adapter_directory, options, batch_size)
     objective, encoder = settings.objective or "text", ExampleEncoder(tokenizer, settings.sequence_length)
-    is_private = (adapter_directory.parent / ledger.FILE_NAME).exists()
+    is_private = (find_member_directory(adapter_directory.parent) / ledger.FILE_NAME).exists()
     held_out_halves = split_held_out_contracts(corpus, objective, is_private)
     example_count = max(1, evaluation_token_count // settings.sequence_length)
     validation, test = (_sample_examples(corpus, encoder, half, example_count) for half in held_out_halves)

@@ -56,7 +56,7 @@ def train_on_corpus(
     epsilon: float | None = None,
     are_distinct: bool = False,
 ) -> None:
-    """Trains until `run` finishes, and saves its result in the member's directory unless that is undecided.
+    """Trains until `run` finishes, and saves its result in the run's directory unless that is undecided.
 
     A step takes `accumulation_steps` batches in each process. `batch_size` overrides the operator's. `epsilon` is the
     member's own privacy budget. Corpus.list_privacy_units describes `are_distinct`. The main process has
@@ -69,7 +69,7 @@ def train_on_corpus(
     _check_corpus(corpus, objective, run.contract_count)
     trainer, tokenizer = load_trainer(config, dataclasses.replace(settings, batch_size=batch_size), options)
     encoder = ExampleEncoder(tokenizer, settings.sequence_length)
-    position_path = corpus.directory / f"{objective}.position"
+    position_path = corpus.path.parent / f"{objective}.position"
     checkpoint = PositionCheckpoint(position_path)
     run_on_main(functools.partial(checkpoint.restore_position, member.get_status()))
     examples = iterate_training_examples(corpus, encoder, objective, position_path.name)
@@ -90,7 +90,7 @@ def train_on_corpus(
         examples_per_step = batch_size * accumulation_steps * count_processes()
         privacy = PrivateCorpusTraining(trainer, encoder, corpus, objective, examples_per_step, epsilon, are_distinct)
         next(examples)  # Raises if no record is usable, before steps of pure noise spend the budget.
-    record = RunRecord.resume_run(member.directory, run.run_id)
+    record = RunRecord.resume_run(member.run_directory, run.run_id)
     encoder.passage_count, epoch_length = record.passage_count, estimate_passage_count(corpus, objective)
     evaluate = compute_held_out_loss if held_out else None
     with contextlib.closing(_Curves(member, run.run_id)) as curves:
@@ -123,7 +123,7 @@ def train_on_corpus(
             current_round.epoch_count = record.add_passages(passage_count, epoch_length / count_processes())
             record.step_count += current_round.step_count
             record.training_seconds += current_round.training_seconds
-            record.write_file(member.directory)
+            record.write_file(member.run_directory)
             curves.add_round(
                 current_round.number,
                 loss=torch.stack(losses).nanmean().item(),
@@ -138,7 +138,7 @@ def iterate_training_examples(
     corpus: Corpus, encoder: ExampleEncoder, objective: str, position_name: str
 ) -> Iterator[Example]:
     """Yields examples of all passages in turn, from the position in the file `position_name` beside the corpus."""
-    keys = iterate_passage_keys(corpus, objective, corpus.directory / position_name)
+    keys = iterate_passage_keys(corpus, objective, corpus.path.parent / position_name)
     return encoder.iterate_examples(map(corpus.get_record, keys), random.Random())
 
 
@@ -182,7 +182,9 @@ class _Curves:
 
     def __init__(self, member: Member, run_id: str) -> None:
         self._member = member
-        self._writer = None if get_rank() else SummaryWriter(member.directory / "tensorboard" / run_id, flush_secs=10)
+        self._writer = (
+            None if get_rank() else SummaryWriter(member.run_directory / "tensorboard" / run_id, flush_secs=10)
+        )
         self._written_versions: set[int] = set()
 
     def add_round(self, round_number: int, **values: float) -> None:
@@ -207,11 +209,11 @@ class _Curves:
 def _save_adapter(model: PeftModel, settings: TrainerSettings, record: RunRecord, member: Member) -> None:
     if member.result_version is None:
         return
-    staging_directory = member.directory / STAGING_NAME
+    staging_directory = member.run_directory / STAGING_NAME
     shutil.rmtree(staging_directory, ignore_errors=True)
     model.save_pretrained(staging_directory, save_embedding_layers=False)
     save_file(member.final_tensors, staging_directory / "adapter_model.safetensors", {"format": "pt"})
     settings.write_file(staging_directory)
     if member.coordinate_map:
         member.coordinate_map.write_file(staging_directory / coordinate_map.FILE_NAME)
-    install_adapter(member.directory, dataclasses.replace(record, version=member.result_version))
+    install_adapter(member.run_directory, dataclasses.replace(record, version=member.result_version))

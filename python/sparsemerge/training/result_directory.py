@@ -1,4 +1,4 @@
-"""`adapter` and `adapters` in the member directory: the newest result, and the earlier ones."""
+"""`adapter` and `adapters` in a run's directory: the newest result, and the earlier ones."""
 
 import dataclasses
 import itertools
@@ -36,9 +36,9 @@ def log_result(run_id: str, result: dict[str, Any]) -> None:
         logger.warning("the result is unverified on contracts: a private run compares its versions only on public text")
 
 
-def install_adapter(member_directory: Path, record: RunRecord) -> None:
+def install_adapter(run_directory: Path, record: RunRecord) -> None:
     """Labels the staged adapter with `record` and makes it `adapter`, durably. Another result moves to `adapters`."""
-    directory, staging_directory = member_directory / ADAPTER_NAME, member_directory / STAGING_NAME
+    directory, staging_directory = run_directory / ADAPTER_NAME, run_directory / STAGING_NAME
     previous = RunRecord.read_file(directory)
     if previous and previous.run_id == record.run_id and previous.step_count > record.step_count:
         record = dataclasses.replace(previous, version=record.version)  # The member's training.json was lost.
@@ -54,7 +54,7 @@ def install_adapter(member_directory: Path, record: RunRecord) -> None:
         if directory.exists():
             _archive_adapter(directory, previous)
         staging_directory.rename(directory)
-    sync_path(member_directory)
+    sync_path(run_directory)
     logger.info("the final adapter is in %s (version %d)", directory, record.version)
 
 
@@ -71,8 +71,8 @@ def _archive_adapter(directory: Path, record: RunRecord | None) -> None:
 
 def deliver_result(connection: AgentConnection, run_id: str) -> bool:
     """Makes `adapter` the result of a replaced run. Returns False, after a warning, if the cluster lacks the run."""
-    member_directory = connection.client.member_directory
-    held = RunRecord.read_file(member_directory / ADAPTER_NAME)
+    run_directory = connection.client.run_directory
+    held = RunRecord.read_file(run_directory / ADAPTER_NAME)
     held_version = held.version if held and held.run_id == run_id else None
     try:
         result = connection.repeat_request(lambda: connection.client.get_adapter(run_id, held_version))
@@ -81,7 +81,7 @@ def deliver_result(connection: AgentConnection, run_id: str) -> bool:
         return False
     log_result(run_id, result)
     if result["adapter_path"]:
-        record = RunRecord.resume_run(member_directory, run_id)
+        record = RunRecord.resume_run(run_directory, run_id)
         record.version = result["version"]
-        install_adapter(member_directory, record)
+        install_adapter(run_directory, record)
     return True

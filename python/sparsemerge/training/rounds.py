@@ -114,6 +114,7 @@ class RoundLoop:
         self._evaluator = evaluator
         self._candidates = CandidateFetcher(agent, task.run_id)
         self._unchanged_round_count = self._token_count = self._deferred_step_count = 0
+        self._unsubmitted_token_count = 0
         self._write_seconds = self._rehearsal_seconds = 0.0
         self.start_from_task(task)
 
@@ -271,6 +272,7 @@ class RoundLoop:
             self._agent.check_contracts()  # It precedes the ledger's entry, so a withdrawn round spends no budget.
             self._privacy.record_round(self.task, step_count)
         self._report_tokens()
+        self._unsubmitted_token_count += self._controller.token_count
         self._rehearse_conversations()
         self._controller.finish_round(self._change, step_count, run_on_main(lambda: current_round.epoch_count))
         if self._is_deferred():
@@ -290,12 +292,13 @@ class RoundLoop:
         self._change.restore_change()
         fields = {
             "step_count": self._deferred_step_count + current_round.step_count,
+            "token_count": self._unsubmitted_token_count,
             "data_weight": self._controller.data_weight,
             "scale": self._write_delta(current_round, self._is_pipelined()),
             # The time of a private step depends on the sampled contracts.
             "step_seconds": 0 if self._privacy else current_round.training_seconds / max(1, current_round.step_count),
         }
-        self._deferred_step_count = 0
+        self._deferred_step_count = self._unsubmitted_token_count = 0
         self._pipeline.submit_delta(fields, self._newest_version + 1 if self._is_pipelined() else None)
 
     def _rehearse_conversations(self) -> None:

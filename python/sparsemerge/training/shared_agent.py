@@ -9,6 +9,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
+from filelock import BaseFileLock
+
 from sparsemerge.agent.client import AgentClient, ObsoleteTaskError, Run, Task
 from sparsemerge.agent.connection import AgentConnection
 from sparsemerge.agent.prefetch import run_in_background
@@ -16,6 +18,7 @@ from sparsemerge.agent.progress import show_downloads
 from sparsemerge.agent.update_hold import UpdateHold
 from sparsemerge.documents.exclusion_store import EXCLUSIONS_FILE_NAME
 from sparsemerge.errors import RevokedError
+from sparsemerge.privacy.ledger import lock_ledger
 from sparsemerge.privacy.withdrawal import DISCARD_REQUEST_FILE_NAME
 from sparsemerge.training.processes import run_on_main
 
@@ -48,20 +51,31 @@ class SharedAgent:
         monitor: The main process's monitor of the contracts, if there is one.
     """
 
-    def __init__(self, member_directory: Path) -> None:
-        self._client = AgentClient(member_directory)
+    def __init__(self, member_directory: Path, experiment: str = "") -> None:
+        self._client = AgentClient(member_directory, experiment)
         self._connection: AgentConnection | None = None
-        self._hold = UpdateHold(member_directory)
+        self._hold = UpdateHold(self._client.run_directory)
+        self._ledger_lock: BaseFileLock | None = None
         self.monitor: ContractMonitor | None = None
         self._final_reports: list[Callable[[], None]] = []
         self._is_undecided = False
         run_on_main(self._open_connection)
 
-    def close(self) -> None:
-        """Stops the agent if this process started it."""
+    def close(self, cause: str = "") -> None:
+        """Stops the agent if this process started it. `cause` is that of AgentClient.announce_absence."""
         if self._connection:
-            self._connection.close()
+            self._connection.close(cause)
         self._hold.release()
+        if self._ledger_lock:
+            self._ledger_lock.release()
+
+    def reserve_budget(self) -> None:
+        """Keeps the trainers of other runs from the privacy ledger until close."""
+
+        def acquire_lock() -> None:
+            self._ledger_lock = self._ledger_lock or lock_ledger(self._client.member_directory)
+
+        run_on_main(acquire_lock)
 
     def check_contracts(self) -> None:
         """Calls the monitor's method of this name."""
@@ -183,17 +197,18 @@ class SharedAgent:
             self.announce_preparation()  # The request has made the trainer idle.
 
     def _open_connection(self) -> None:
-        self._connection = AgentConnection(self._client.member_directory)
+        self._connection = AgentConnection(self._client.member_directory, self._client.experiment)
         self._hold.acquire()
 
     def _list_restriction_times(self) -> dict[str, int | None]:
         """Returns the modification times of the files whose change makes the agent cancel a report."""
         times: dict[str, int | None] = {}
-        for name in (DISCARD_REQUEST_FILE_NAME, EXCLUSIONS_FILE_NAME):
+        client = self._client
+        for path in (client.run_directory / DISCARD_REQUEST_FILE_NAME, client.member_directory / EXCLUSIONS_FILE_NAME):
             try:
-                times[name] = (self._client.member_directory / name).stat().st_mtime_ns
+                times[path.name] = path.stat().st_mtime_ns
             except FileNotFoundError:
-                times[name] = None
+                times[path.name] = None
         return times
 
     def _repeat_request(self, send_request: Callable[[], Result]) -> Result:
