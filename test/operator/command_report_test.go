@@ -12,7 +12,6 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator/evidence"
 	"sparsemerge/internal/testbed/browsertest"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 func TestAuditRefusesAnUnknownEvent(t *testing.T) {
@@ -80,11 +79,9 @@ func TestMemberEvidenceCoversAnEarlierRun(t *testing.T) {
 	c, firms := startTraining(t, 0)
 	trained := c.getRun()
 	c.runCommand("run", "continue")
-	var err error
-	if index := runJSON[evidence.Index](c.shell, "member", "evidence", "own", "--directory", firms[0].directory); index.Run != trained.ID {
-		err = fmt.Errorf("the evidence is of run %s, expected %s", index.Run, trained.ID)
-	}
-	knownbug.ExpectFailure(t, "`member evidence` covers only the newest run", err)
+	index := runJSON[evidence.Index](c.shell, "member", "evidence", "own", "--directory", firms[0].directory, "--run", trained.ID.String())
+	require.Equal(t, trained.ID, index.Run)
+	c.runCommand("verify", "own", "--directory", firms[0].directory)
 }
 
 func TestRefusedContinueDoesNotAffectTheNextCommand(t *testing.T) {
