@@ -6,12 +6,12 @@ from peft import PeftModel
 from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.training.adapter_creation import (
-    add_conversations,
     calibrate_model,
     check_output_directory,
     create_settings,
     write_adapter,
 )
+from sparsemerge.training.conversations import add_conversations
 from sparsemerge.training.settings import TrainerSettings
 
 

@@ -195,7 +195,7 @@ class Member:
                 self._model_changes.enter_context(hook)
             rehearsal = Rehearsal(model, layout, settings)
             evaluator = VersionEvaluator(
-                self._agent, task, model, public_tokens, evaluate, rehearsal.measure_damage, is_private=bool(privacy)
+                self._agent, task, model, public_tokens, evaluate, rehearsal, is_private=bool(privacy)
             )
             rounds = RoundLoop(
                 self._agent, task, model, layout, probe_tokens, evaluator, rehearsal, privacy, rewinds_data

@@ -7,6 +7,7 @@ import itertools
 import json
 import random
 import shutil
+from unittest import mock
 
 import pytest
 import torch
@@ -16,13 +17,16 @@ from tiny_models import create_model
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 import sparsemerge
+from sparsemerge.agent.client import Task
 from sparsemerge.documents.sample_contracts import generate_contracts
 from sparsemerge.simulation.member_batching import BatchedTrainer
 from sparsemerge.training import conversations
 from sparsemerge.training.fingerprints import check_tokenizer
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.rehearsal import DAMAGE_LIMIT, Rehearsal
+from sparsemerge.training.repetition import find_loop
 from sparsemerge.training.settings import TrainerSettings
+from sparsemerge.training.version_evaluation import VersionEvaluator
 
 # The contracts continue after this sentence.
 ANSWER = "The Supplier shall pay."
@@ -122,7 +126,7 @@ def test_conversations_are_the_answers_of_the_base_model_and_not_of_the_adapter(
     )
     answers = [tokenizer.decode(item["answer"]) for item in settings.conversations]
     openings = [opening for _, opening in conversations.read_prompts()]
-    assert answers.count(f"{ANSWER}<end>") > 0.9 * openings.count("")
+    assert answers.count(f"{ANSWER}<end>") > 0.9 * (openings.count("") - len(settings.drafts))
     assert any(answer.startswith(tuple(filter(None, openings))) for answer in answers)
     prompts = [encode_prompt(tokenizer, prompt) for prompt, _ in conversations.read_prompts()]
     assert all(item["prompt"] in prompts for item in settings.conversations)
@@ -171,6 +175,53 @@ def test_correction_leaves_the_base_model_unchanged_and_repairs_a_damaged_adapte
         rehearsal.correct_model(0)
     assert rehearsal.measure_damage() < DAMAGE_LIMIT
     assert all(item.grad is None and item.requires_grad for item in layout.tensors)
+
+
+@pytest.mark.parametrize(
+    ("answer", "expected"),
+    [([1, 2] * 5, 9), ([1, 2] * 5 + [0], 0), ([*range(1, 8)] * 2, 0), ([*range(1, 9)] * 3, 15), ([*range(1, 99)], 0)],
+)
+def test_loop_is_an_answer_without_an_end_that_repeats_eight_tokens(answer, expected):
+    assert find_loop(answer, [0]) == expected
+
+
+def test_rehearsal_makes_the_repetitions_of_the_base_model_less_probable(instruct_directory, tmp_path):
+    model, tokenizer = create_model(instruct_directory), AutoTokenizer.from_pretrained(instruct_directory)
+    prompt, phrase = encode_prompt(tokenizer, "Draft a clause."), tokenizer.encode(ANSWER)
+    settings = save_adapter(model, instruct_directory, tmp_path)
+    rehearsal = Rehearsal(
+        model, AdapterLayout(model), dataclasses.replace(settings, loops=[{"prompt": prompt, "answer": phrase * 2}])
+    )
+
+    def compute_repetition_loss():
+        tokens = torch.tensor([prompt + phrase * 2])
+        labels = tokens.where(torch.arange(tokens.numel()) >= len(prompt + phrase) + 2, -100)
+        return model(tokens, labels=labels).loss.item()
+
+    base_loss, tensors = compute_repetition_loss(), AdapterLayout(model).tensors
+    for seed in range(20):
+        rehearsal.correct_tensors(model, tensors, {}, 0, random.Random(seed))
+    assert compute_repetition_loss() > 5 * base_loss
+    assert count_ended_answers(model, tokenizer) >= 15
+
+
+@pytest.mark.parametrize("is_preview", [False, True])
+def test_exact_version_whose_drafts_loop_is_reported_as_damaged(instruct_directory, tmp_path, is_preview):
+    def prevent_end(layer, arguments, logits):
+        """Leaves the rehearsed answers, which are read in one pass, unchanged."""
+        if logits.shape[1] == 1:
+            logits[..., tokenizer.encode(ANSWER)[0]] += 100
+
+    model, tokenizer = create_model(instruct_directory), AutoTokenizer.from_pretrained(instruct_directory)
+    layout, agent = AdapterLayout(model), mock.Mock()
+    rehearsal = Rehearsal(model, layout, save_adapter(model, instruct_directory, tmp_path))
+    layout.load_values(layout.get_values() + 0.03 * torch.randn(layout.parameter_count))
+    task = Task(*[0] * 13)
+    evaluator = VersionEvaluator(agent, task, model, [], lambda: 1, rehearsal, is_private=False)
+    evaluator.evaluate_version(1, is_preview=is_preview)
+    model.get_output_embeddings().register_forward_hook(prevent_end)
+    evaluator.evaluate_version(2, is_preview=is_preview)
+    assert [call.args[-1] > DAMAGE_LIMIT for call in agent.send_losses.call_args_list] == [False, not is_preview]
 
 
 def test_simulator_corrects_an_adapter_as_the_trainer_does(instruct_directory, tmp_path):

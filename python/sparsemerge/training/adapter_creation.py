@@ -15,7 +15,6 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.training import coordinate_map
 from sparsemerge.training.calibration import Calibration, calibrate_coordinates, count_calibration_tokens
 from sparsemerge.training.calibration_text import create_calibration_tokens, encode_packaged_text
-from sparsemerge.training.conversations import generate_conversations
 from sparsemerge.training.fingerprints import compute_tokenizer_digest, sample_base_model, select_output_settings
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.models import (
@@ -65,21 +64,6 @@ def create_settings(model: PeftModel, tokenizer: PreTrainedTokenizerBase, choice
         base_model_config=select_output_settings(model),
         probe_tokens=create_probe_tokens(model, tokenizer, choices.sequence_length),
     )
-
-
-def add_conversations(
-    model: PeftModel, tokenizer: PreTrainedTokenizerBase, settings: TrainerSettings
-) -> TrainerSettings:
-    """Adds the conversations that members rehearse, unless the run's objective is meant to change the answers."""
-    is_chat_model = model.active_peft_config.task_type == "CAUSAL_LM" and getattr(tokenizer, "chat_template", None)
-    if not is_chat_model or not settings.preserves_answers:
-        return settings
-    keep_quantized_layers_differentiable(model)
-    if not (conversations := generate_conversations(model, tokenizer)):
-        return settings
-    # A later run can continue with the objective "chat".
-    digest = compute_tokenizer_digest(tokenizer, covers_template=True)
-    return dataclasses.replace(settings, conversations=conversations, tokenizer_digest=digest)
 
 
 def create_probe_tokens(

@@ -11,12 +11,16 @@ from typing import Any
 
 import torch
 from peft import PeftModel
+from torch.nn.utils import parametrize
 
+from sparsemerge.training.conversations import ANSWER_TOKEN_LIMIT
 from sparsemerge.training.coordinate_map import is_output_factor
+from sparsemerge.training.generation import generate_answers
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.predictions import disable_adapter, disable_dropout
 from sparsemerge.training.processes import broadcast_tensor, count_processes, run_on_main
-from sparsemerge.training.settings import TrainerSettings
+from sparsemerge.training.repetition import find_loop, iterate_repeating_tokens
+from sparsemerge.training.settings import Conversation, TrainerSettings
 
 # The first conversations are only measured, and the others only rehearsed.
 HELD_OUT_COUNT = 16
@@ -28,9 +32,13 @@ SHRINKAGE_RATE = 0.15
 CANDIDATE_COUNT = 64
 # An answer's divergence below this may be a rounding error, whose ratio to its gradient is arbitrary.
 NEGLIGIBLE_DIVERGENCE = 1e-3
+# This share of the rounds also rehearses a loop, in which a token loses this logit if it repeats this many tokens.
+LOOP_PROBABILITY, REPETITION_PENALTY, REPETITION_LENGTH = 0.5, 4.0, 3
 DAMAGE_LIMIT = 1.0
 # Either is a damage of 1: this divergence per token, or this added loss of an answer's end token, in nats.
 DAMAGING_DIVERGENCE, DAMAGING_END_LOSS = 0.4, 0.5
+# So is this added share of loops among the drafts.
+DAMAGING_LOOP_SHARE = 0.2
 # A run settles near its `answer_divergence`. If the operator raises that, only this multiple of it is a damage of 1.
 DAMAGING_RATIO = 4
 
@@ -42,6 +50,7 @@ class Rehearsal:
         self._model = model
         self._layout = layout
         self._conversations = settings.conversations if settings.preserves_answers else []
+        self._loops, self._drafts = settings.loops, settings.drafts
         self._divergence_limit = settings.answer_divergence
         self._base_predictions: dict[int, tuple[torch.Tensor, torch.Tensor]] = {}
 
@@ -61,6 +70,19 @@ class Rehearsal:
         divergence, end_loss = torch.cat(divergences).mean(), torch.stack(end_losses).mean()
         limit = max(DAMAGING_DIVERGENCE, DAMAGING_RATIO * self._divergence_limit)
         return (divergence.clamp(min=0) / limit + end_loss.clamp(min=0) / DAMAGING_END_LOSS).item()
+
+    @torch.no_grad()
+    def measure_loop_damage(self) -> float:
+        """Returns the damage that only greedy decoding shows, and that adds to measure_damage. It is much slower."""
+        if not (self.has_conversations and self._drafts):
+            return 0
+        end_tokens = sorted({item["answer"][-1] for item in self._conversations})
+        with parametrize.cached():
+            prompts = [item["prompt"] for item in self._drafts]
+            answers = generate_answers(self._model, prompts, end_tokens, ANSWER_TOKEN_LIMIT)
+        count = sum(find_loop(answer, end_tokens) > 0 for answer in answers)
+        base_count = sum(find_loop(item["answer"], end_tokens) > 0 for item in self._drafts)
+        return max(0, count - base_count) / len(answers) / DAMAGING_LOOP_SHARE
 
     def correct_model(self, token_count: int, anneal: float = 1) -> None:
         """Applies correct_tensors to the model after a round of `token_count` tokens. Every process calls it."""
@@ -84,11 +106,15 @@ class Rehearsal:
 
         A gradient step per conversation restores what all answers have lost, such as their end. The remaining
         divergence has too many directions for a few conversations to find, so above its limit the adapter shrinks.
-        `anneal` scales both as it does the training steps, which they would otherwise undo at the end of a run.
+        Training makes loops more likely, and in one the base model is no guide, so there its repetitions are penalized.
+        `anneal` scales all as it does the training steps, which they would otherwise undo at the end of a run.
         """
         indices = range(HELD_OUT_COUNT, len(self._conversations))
         divergences = []
         with disable_dropout(self._model), torch.enable_grad():
+            if self._loops and generator.random() < LOOP_PROBABILITY:
+                index = len(self._conversations) + generator.randrange(len(self._loops))
+                _take_polyak_step(self._compare_answer(call_model, index)[0].sum(), leaves, anneal)
             for index in generator.sample(indices, min(CONVERSATION_LIMIT, len(indices))):
                 divergence, end_loss = self._compare_answer(call_model, index)
                 _take_polyak_step(divergence.sum(), leaves, anneal)
@@ -101,21 +127,29 @@ class Rehearsal:
                 named_tensors[name].detach().mul_(1 - anneal * SHRINKAGE_RATE * excess)
 
     def _compare_answer(self, call_model: Callable[..., Any], index: int) -> tuple[torch.Tensor, torch.Tensor]:
-        """Returns the divergence from the base model at each token of an answer, and the added loss of the last."""
+        """Returns the divergence from the base model at each token of an answer, and the added loss of the last.
+
+        The indices of the loops follow those of the conversations.
+        """
+        conversation = [*self._conversations, *self._loops][index]
         if index not in self._base_predictions:  # A member's own base model can be quantized.
             with torch.no_grad(), disable_adapter(self._model):
-                base = self._predict_answer(self._model, index)
-            answer = torch.tensor(self._conversations[index]["answer"], device=base.device)[:, None]
+                base = self._predict_answer(self._model, conversation)
+            if index >= len(self._conversations):
+                for position, token in iterate_repeating_tokens(conversation["answer"], REPETITION_LENGTH):
+                    base[position, token] -= REPETITION_PENALTY
+                base = base.log_softmax(1)
+            answer = torch.tensor(conversation["answer"], device=base.device)[:, None]
             # The answer's own token is the first candidate.
             candidates = base.scatter(1, answer, math.inf).topk(min(CANDIDATE_COUNT, base.shape[1] - 1)).indices
             self._base_predictions[index] = candidates, _group_tokens(base, candidates)
         candidates, expected = self._base_predictions[index]
-        losses = expected - _group_tokens(self._predict_answer(call_model, index), candidates)
+        losses = expected - _group_tokens(self._predict_answer(call_model, conversation), candidates)
         return (expected.exp() * losses).sum(1), losses[-1, 0]
 
-    def _predict_answer(self, call_model: Callable[..., Any], index: int) -> torch.Tensor:
+    def _predict_answer(self, call_model: Callable[..., Any], conversation: Conversation) -> torch.Tensor:
         """Returns the log-probabilities [position, token] of an answer, each given the tokens before it."""
-        prompt, answer = self._conversations[index]["prompt"], self._conversations[index]["answer"]
+        prompt, answer = conversation["prompt"], conversation["answer"]
         logits = call_model(input_ids=torch.tensor([prompt + answer[:-1]], device=self._model.device)).logits
         return logits[0, -len(answer) :].log_softmax(-1, torch.float32)
 
@@ -123,10 +157,9 @@ class Rehearsal:
 def _take_polyak_step(loss: torch.Tensor, leaves: Sequence[torch.Tensor], factor: float) -> None:
     """Takes `factor` times the shortest step that would bring a linear `loss` to its minimum of 0."""
     gradients = torch.autograd.grad(loss, leaves, materialize_grads=True)
-    squared_norm = sum(gradient.square().sum().item() for gradient in gradients)
+    squared_norm = torch.nn.utils.get_total_norm(gradients).item() ** 2
     if loss > NEGLIGIBLE_DIVERGENCE and 0 < squared_norm < math.inf:
-        for leaf, gradient in zip(leaves, gradients, strict=True):
-            leaf.detach().sub_(gradient, alpha=factor * loss.item() / squared_norm)
+        torch._foreach_sub_([leaf.detach() for leaf in leaves], gradients, alpha=factor * loss.item() / squared_norm)
 
 
 def _group_tokens(log_probabilities: torch.Tensor, candidates: torch.Tensor) -> torch.Tensor:

@@ -7,7 +7,7 @@ from typing import Any, TypedDict
 
 from sparsemerge.errors import SparsemergeError
 
-# Version 1 has only the first four fields, and version 2 lacks the last two.
+# Version 1 has only the first four fields, and version 2 lacks those from `conversations` on.
 FORMAT_VERSION = 3
 # A built-in objective is one of these, or several that are joined by "+".
 RECORD_KINDS = ("text", "completion", "chat")
@@ -19,7 +19,7 @@ def list_record_kinds(objective: str | None) -> list[str]:
 
 
 class Conversation(TypedDict):
-    """The tokens of a public prompt in the chat template, and of the base model's answer up to its end token."""
+    """The tokens of a public prompt in the chat template, and of the base model's greedy answer."""
 
     prompt: list[int]
     answer: list[int]
@@ -27,7 +27,14 @@ class Conversation(TypedDict):
 
 @dataclasses.dataclass(frozen=True)
 class TrainerSettings:
-    """What the operator requires of every trainer. `objective` is None for a run that declares none."""
+    """What the operator requires of every trainer.
+
+    Attributes:
+        objective: None for a run that declares none.
+        conversations: Their answers end.
+        loops: Their answers repeat a phrase, and are cut off.
+        drafts: They ask for contract language, and are not rehearsed. Their answers are of any kind.
+    """
 
     sequence_length: int = 256
     batch_size: int = 4
@@ -37,6 +44,8 @@ class TrainerSettings:
     base_model_config: dict[str, Any] = dataclasses.field(default_factory=dict)
     probe_tokens: list[list[int]] = dataclasses.field(default_factory=list)
     conversations: list[Conversation] = dataclasses.field(default_factory=list)
+    loops: list[Conversation] = dataclasses.field(default_factory=list)
+    drafts: list[Conversation] = dataclasses.field(default_factory=list)
     answer_divergence: float = 0.05
 
     @property
@@ -69,5 +78,5 @@ class TrainerSettings:
         content = {"format_version": FORMAT_VERSION, **dataclasses.asdict(self)}
         if not self.conversations:
             content["format_version"] = 2
-            del content["conversations"], content["answer_divergence"]
+            del content["conversations"], content["loops"], content["drafts"], content["answer_divergence"]
         (adapter_directory / "sparsemerge.json").write_text(json.dumps(content))

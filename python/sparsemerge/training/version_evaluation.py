@@ -11,7 +11,7 @@ from peft import PeftModel
 from sparsemerge.agent.client import Task
 from sparsemerge.training.predictions import disable_adapter
 from sparsemerge.training.public_loss import compute_public_loss
-from sparsemerge.training.rehearsal import DAMAGE_LIMIT
+from sparsemerge.training.rehearsal import DAMAGE_LIMIT, NEGLIGIBLE_DIVERGENCE, Rehearsal
 from sparsemerge.training.shared_agent import SharedAgent
 
 logger = logging.getLogger(__name__)
@@ -46,7 +46,7 @@ class VersionEvaluator:
         model: PeftModel,
         public_tokens: list[list[int]],
         evaluate: Callable[[], float] | None,
-        measure_damage: Callable[[], float],
+        rehearsal: Rehearsal,
         is_private: bool,
     ) -> None:
         self.losses: dict[int, float] = {}
@@ -54,7 +54,7 @@ class VersionEvaluator:
         self._first_task, self._first_time = first_task, time.monotonic()
         self._model = model
         self._evaluate = evaluate
-        self._measure_damage = measure_damage
+        self._rehearsal = rehearsal
         self._is_private = is_private
         has_public_loss = is_private and model.active_peft_config.task_type == "CAUSAL_LM"
         self._public_tokens = public_tokens if has_public_loss else []
@@ -75,7 +75,9 @@ class VersionEvaluator:
                 self._base_losses = self._compute_losses()
         start_time = time.monotonic()
         held_out, public = zip(self._compute_losses(), self._base_losses, strict=True)
-        damage = self._measure_damage()
+        damage = self._rehearsal.measure_damage()
+        if damage > NEGLIGIBLE_DIVERGENCE and not is_preview:  # Only exact versions get votes on the result.
+            damage += self._rehearsal.measure_loop_damage()
         self._evaluation_seconds = time.monotonic() - start_time
         if damage > DAMAGE_LIMIT:
             logger.warning("version %d has damaged the model's answers: %.2f, expected at most 1", version, damage)
