@@ -39,7 +39,8 @@ Places that had assumed one run without naming it:
 - `cluster backup` waited only for the last run's saved updates, and leased only its payloads.
 
 **Not done.** All views share one wake-up channel, so each change of an experiment makes a replica rebuild, but not send, the production views.
-Nothing schedules the runs' use of links and aggregators against each other.
+Nothing schedules the runs' use of links and aggregators against each other. A key epoch lists every run's last manifest, so a
+rotation is repeated whenever any run publishes during the operator's three requests.
 
 ## The coordinator's parts
 

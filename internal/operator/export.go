@@ -27,6 +27,7 @@ type Export struct {
 	Version        uint32         `json:"version"`
 	Weights        digest.Digest  `json:"weights"`
 	ParameterCount int            `json:"parameter_count"`
+	subject        protocol.Subject
 }
 
 // CheckExportDirectory refuses a directory that already holds an adapter.
@@ -61,20 +62,25 @@ func (o *Operator) ExportVersion(ctx context.Context, run protocol.RunID, versio
 		return Export{}, err
 	}
 	label := fmt.Appendf(nil, `{"run_id": "%s", "version": %d, "format_version": 1}`, run, version)
-	return Export{Directory: directory, Run: run, Version: version, Weights: source.weights.Weights, ParameterCount: len(exported.Values)},
+	return Export{Directory: directory, Run: run, Version: version, Weights: source.weights.Weights, ParameterCount: len(exported.Values), subject: source.subject},
 		durable.WriteFile(filepath.Join(directory, labelFileName), label)
 }
 
 // runCopy downloads successive versions of one run.
 type runCopy struct {
 	cluster *client.Client
+	subject protocol.Subject
 	// version and weights share their values.
 	version adapter.Version
 	weights *model.Model
 }
 
 func (o *Operator) openRun(ctx context.Context, run protocol.RunID) (*runCopy, error) {
-	specification, _, err := o.Client.GetSpecification(ctx, run)
+	specification, encoded, err := o.Client.GetSpecification(ctx, run)
+	if err != nil {
+		return nil, err
+	}
+	subject, err := protocol.ParseSubject(encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +88,7 @@ func (o *Operator) openRun(ctx context.Context, run protocol.RunID) (*runCopy, e
 	if err != nil {
 		return nil, err
 	}
-	return &runCopy{cluster: o.Client, version: adapter.Version{Specification: specification, Values: weights.Values}, weights: weights}, nil
+	return &runCopy{cluster: o.Client, subject: subject, version: adapter.Version{Specification: specification, Values: weights.Values}, weights: weights}, nil
 }
 
 // downloadVersion returns a verified version. The next call continues from its values.

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"sparsemerge/internal/format/adapter"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
 )
@@ -41,17 +40,7 @@ func WriteModelCard(run protocol.RunStatus, export Export) (isWritten bool, err 
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	content, err := os.ReadFile(filepath.Join(export.Directory, adapter.ConfigFileName))
-	if err != nil {
-		return false, err
-	}
-	var subject struct {
-		BaseModel string `json:"base_model_name_or_path"`
-		Revision  string `json:"revision"`
-	}
-	if err := json.Unmarshal(content, &subject); err != nil {
-		return false, fmt.Errorf("decode %s: %w", adapter.ConfigFileName, err)
-	}
+	subject := export.subject
 	var card bytes.Buffer
 	card.WriteString(modelCardPrefix + "library_name: peft\ntags: [lora, federated-learning, sparsemerge]\n")
 	if subject.BaseModel != "" && !filepath.IsAbs(subject.BaseModel) {
