@@ -37,6 +37,11 @@ Places that had assumed one run without naming it:
 - A cache grants members and blobs separately, so any member could fetch any cached blob. Grants per pair would cost a coordinator request per member and
   round. Caches therefore do not serve a run that names its members.
 - `cluster backup` waited only for the last run's saved updates, and leased only its payloads.
+- The cache of parsed manifests had 8 entries, fewer than the runs.
+
+**Under faults, once.** Four runs of six members ran at full speed on three replicas with two stores each, built with the race detector. Eight kills hit the leader
+or a store, half of them with an erased disk, beside three key rotations (0.2 to 0.8 s) and a backup. Each run published 106 to 112 versions whose weights were the sum of
+its own updates, `verify` passed, and each replica ended with exactly the 72 retained payloads.
 
 **Not done.** All views share one wake-up channel, so each change of an experiment makes a replica rebuild, but not send, the production views.
 Nothing schedules the runs' use of links and aggregators against each other. A key epoch lists every run's last manifest, so a

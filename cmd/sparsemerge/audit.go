@@ -68,9 +68,15 @@ func listAuditCells(record operator.AuditRecord) []string {
 	if !record.Run.IsZero() {
 		run = record.Run.String()
 	}
+	if record.IsExperiment {
+		record.Detail += "; experiment"
+	}
+	if record.Members != nil {
+		record.Detail += fmt.Sprintf("; members %q", record.Members)
+	}
 	if record.Settings != nil {
 		settings, _ := json.Marshal(record.Settings) // They were decoded from JSON.
-		record.Detail += fmt.Sprintf("; base model %q; objective %q; settings %s", record.Subject.BaseModel, record.Subject.Objective, settings)
+		record.Detail += fmt.Sprintf("; base model %q; objective %q; settings %s", record.Subject.FormatBaseModel(), record.Subject.Objective, settings)
 	}
 	return []string{
 		formatNumber(record.Sequence), record.Time.Format(time.RFC3339), record.Event, run, formatNumber(uint64(record.Round)),

@@ -32,6 +32,9 @@ func TestEachConditionHasOneWarning(t *testing.T) {
 		"critical loss_regression": func(s *protocol.Status) {
 			s.Runs[0].State, s.Runs[0].LossRegression = protocol.RunPaused, &protocol.LossRegression{CausedPause: true}
 		},
+		"warning other_run_paused": func(s *protocol.Status) {
+			s.OtherRuns = []protocol.RunStatus{{State: protocol.RunPaused, LossRegression: &protocol.LossRegression{CausedPause: true}}}
+		},
 		"warning run_waiting": func(s *protocol.Status) { s.Runs[0].Settings.MinimumMembers = 2 },
 	} {
 		replica := protocol.ReplicaStatus{CommitIndex: 9000, AppliedIndex: 8990, CertificateExpiry: now.AddDate(0, 0, 31)}

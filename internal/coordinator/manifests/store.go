@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	cacheSize   = 8
+	cacheSize   = 4 * (1 + protocol.MaximumExperimentCount)
 	loadTimeout = time.Minute
 )
 

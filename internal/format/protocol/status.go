@@ -336,6 +336,6 @@ func ListAuditEvents() []string {
 	return []string{
 		EventRefused, EventRefusalsCounted, EventInvited, EventEnrolled, EventKeyRotated, EventMemberChanged, EventScreened, EventWeightLimited,
 		EventWeightRestored, EventSuspensionEnded, EventStateLoss, EventWithdrawn, EventRejoined, EventRunCreated, EventRunUpdated, EventRunControlled,
-		EventRunPausedByLoss, EventRunFinished, EventResultRecorded, EventPublished, EventRestored, EventCertificatesRevoked,
+		EventRunPausedByLoss, EventRunFinished, EventResultRecorded, EventPublished, EventRestored, EventCertificatesRevoked, EventSigningKeyRotated,
 	}
 }

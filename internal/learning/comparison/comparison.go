@@ -1,7 +1,7 @@
 // Package comparison selects a run's best version, its pauses and its result from the members' paired evaluations.
 //
-// A member compares only its own scores on one sample, and every share is of all voters, so a missing score supports no
-// side. The functions are pure. Only their results are replicated, so a change to them affects no stored log.
+// A member compares only its own scores on one sample, and every share is of all voters, so a missing score is an
+// abstention. The functions are pure. Only their results are replicated, so a change to them affects no stored log.
 package comparison
 
 import (

@@ -72,7 +72,7 @@ def create_parser() -> argparse.ArgumentParser:
         default=os.environ.get("SPARSEMERGE_CLUSTER") or "cluster",
         help="cluster directory (default: $SPARSEMERGE_CLUSTER, or cluster)",
     )
-    parser.add_argument("--run", default="", help="name or id of the run (default: the newest run)")
+    parser.add_argument("--run", default="", help="name or id of the run (default: the production run)")
     parser.add_argument("--plot", type=Path, metavar="FILE", help="PNG file (default: CLUSTER/evaluations/RUN.png)")
     parser.add_argument(
         "--evaluation-tokens",

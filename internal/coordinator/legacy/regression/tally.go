@@ -32,7 +32,7 @@ func (v Voters) CountVoters(version uint32) (count int) {
 }
 
 // Tally summarizes the votes on a run's versions. Rejection and a pause need most voters, and support for a version needs half
-// of CountEvaluators, so a missing report supports no side. journal/result-votes.md has the reasons. No method modifies a Tally.
+// of CountEvaluators, so a missing report is an abstention. journal/result-votes.md has the reasons. No method modifies a Tally.
 type Tally struct {
 	// IsPrivate is true if the run requires privacy. Its noise can do small damage, and it has only losses on public text.
 	IsPrivate bool                `json:"is_private,omitzero"`
