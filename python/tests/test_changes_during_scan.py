@@ -62,10 +62,10 @@ def test_copy_on_a_share_that_is_mounted_during_a_scan_is_not_read(changes):
 
 @pytest.mark.parametrize("command", ["train", "adapt"])
 def test_file_that_is_overwritten_between_its_listing_and_its_read_is_not_used(command, arguments, monkeypatch):
-    def overwrite_and_read(path):
-        if path.name == "a.txt":
-            shutil.copy2(SECRET, path)
-        return read_file(path)
+    def overwrite_and_read(source, filter_member):
+        if source.path.name == "a.txt":
+            shutil.copy2(SECRET, source.path)
+        return read_file(source, filter_member)
 
     write_files(SECRET)
     arguments.exclude = ["Litigation"]
@@ -83,11 +83,11 @@ def test_file_that_is_overwritten_between_its_listing_and_its_read_is_not_used(c
 def test_review_omits_a_file_that_is_replaced_just_before_its_read(
     suffix, replace_file, arguments, monkeypatch, capfd, caplog
 ):
-    def replace_and_read(path):
-        if path.name == target.name:
+    def replace_and_read(source, filter_member):
+        if (path := source.path).name == target.name:
             path.unlink()
             replace_file(secret.absolute(), path)
-        return read_file(path)
+        return read_file(source, filter_member)
 
     secret, target = Path(f"data/Litigation/secret{suffix}"), Path(f"data/Sales/target{suffix}")
     secret.parent.mkdir()
@@ -101,9 +101,9 @@ def test_review_omits_a_file_that_is_replaced_just_before_its_read(
 
 
 def test_json_lines_file_that_is_overwritten_during_its_read_yields_no_excluded_record(monkeypatch, changes):
-    def read_and_overwrite(path):
-        for index, result in enumerate(read_file(path)):
-            if index == 1 and path.name == "records.jsonl":
+    def read_and_overwrite(source, filter_member):
+        for index, result in enumerate(read_file(source, filter_member)):
+            if index == 1 and (path := source.path).name == "records.jsonl":
                 shutil.copy(secret, path)
             yield result
 
@@ -116,8 +116,8 @@ def test_json_lines_file_that_is_overwritten_during_its_read_yields_no_excluded_
 
 
 def test_file_whose_share_is_unmounted_during_its_read_is_read_by_the_next_scan(monkeypatch):
-    def read_and_unmount(path):
-        results = list(read_file(path))
+    def read_and_unmount(source, filter_member):
+        results, path = list(read_file(source, filter_member)), source.path
         if path.parent.name == "Share":
             path.parent.rename("unmounted")
         return results

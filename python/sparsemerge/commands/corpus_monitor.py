@@ -17,6 +17,7 @@ import numpy
 
 from sparsemerge.agent.update_hold import UpdateHold
 from sparsemerge.commands.scan import PROBLEMS_FILE_NAME, list_exclusions, open_corpus, report_scan, scan_contracts
+from sparsemerge.documents import storage
 from sparsemerge.documents.access_thread import AccessThread, record_access
 from sparsemerge.documents.corpus import Corpus, FileKeys
 from sparsemerge.documents.extraction import Problem
@@ -31,6 +32,8 @@ logger = logging.getLogger(__name__)
 
 # The thread pauses for this multiple of its last check's duration, which bounds the load on the file server.
 PAUSE_FACTOR, MINIMUM_PAUSE_SECONDS = 3, 0.25
+# S3 charges for each request.
+MINIMUM_REMOTE_PAUSE_SECONDS = 5
 # A check that has blocked counts with at most this duration, so that a long outage causes no long pause.
 MAXIMUM_BLOCKED_CHECK_SECONDS = 20
 MISSING_FILE_DETAIL = "it was missing at the last scan; it is read again when it returns"
@@ -175,6 +178,7 @@ class CorpusMonitor:
         further scans may never end without a change.
         """
         directory = self._run_directory
+        storage.update_listings(list_roots(self._arguments.data))
         if any(self._corpus.iterate_file_checks()):
             self._scan_files()
             if len(dropped_keys := self._corpus.drop_changed_files(self._arguments.data, self._exclusions)):
@@ -215,7 +219,7 @@ class CorpusMonitor:
             message = "%d files are missing, such as %r (all are named in %s); they are read when they return"
             logger.warning(message, len(paths), paths[0], problems_path)
         # A file that exists although a scan has not listed it must not cause one scan after another.
-        unlisted_paths = set(filter(os.path.exists, self._missing_paths))
+        unlisted_paths = set(filter(storage.is_present, self._missing_paths))
         self._missing_paths = set(self._corpus.iterate_missing_paths(self.file_keys)) - unlisted_paths
 
     def _iterate_exclusion_checks(self, corpus: Corpus) -> Iterator[bool]:
@@ -236,7 +240,7 @@ class CorpusMonitor:
     def _iterate_file_checks(self, corpus: Corpus) -> Iterator[bool]:
         description = f"a contract below {', '.join(map(str, list_roots(self._arguments.data)))}"
         record_access(description)
-        for is_changed in itertools.chain(corpus.iterate_file_checks(), map(os.path.exists, self._missing_paths)):
+        for is_changed in itertools.chain(corpus.iterate_file_checks(), map(storage.is_present, self._missing_paths)):
             yield is_changed
             record_access(description)
 
@@ -259,6 +263,7 @@ class CorpusMonitor:
 
     def _find_change(self, corpus: Corpus) -> bool:
         """Checks the used files last, so that a slow excluded directory does not outdate their result."""
+        storage.update_listings(list_roots(self._arguments.data))
         for is_changed in itertools.chain(self._iterate_exclusion_checks(corpus), self._iterate_file_checks(corpus)):
             if is_changed or self._stop_request.is_set():
                 return is_changed
@@ -280,6 +285,8 @@ class CorpusMonitor:
         return self._stop_request.is_set()
 
     def _wait_for_change(self) -> None:
+        is_remote = any(map(storage.is_remote, list_roots(self._arguments.data)))
+        pause_seconds = MINIMUM_REMOTE_PAUSE_SECONDS if is_remote else MINIMUM_PAUSE_SECONDS
         with _create_temporary_hold(self._run_directory) as hold:
             try:
                 with _open_checker(self._run_directory) as checker:
@@ -292,7 +299,7 @@ class CorpusMonitor:
                         if has_expired and self._hold.lapse_count == lapse_count:
                             self._hold.write_heartbeat()
                         hold.release()
-                        if self._wait_for_stop(max(MINIMUM_PAUSE_SECONDS, PAUSE_FACTOR * duration_seconds)):
+                        if self._wait_for_stop(max(pause_seconds, PAUSE_FACTOR * duration_seconds)):
                             return
             except Exception as error:  # The scan raises it again if it lasts.
                 logger.warning("cannot check the contracts, so nothing is sent until the next scan: %s", error)

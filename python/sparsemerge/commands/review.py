@@ -3,6 +3,7 @@
 import argparse
 import collections
 import contextlib
+import dataclasses
 import json
 import logging
 import os
@@ -15,16 +16,18 @@ from pathlib import Path
 from sparsemerge.commands.entry_point import run_entry_point
 from sparsemerge.commands.scan import add_selection_arguments, iterate_included_contracts
 from sparsemerge.commands.train import add_directory_argument
-from sparsemerge.documents.contracts import Contract, is_json_lines
+from sparsemerge.documents.contracts import Contract, is_container
 from sparsemerge.documents.corpus_database import FORMAT_VERSION
 from sparsemerge.documents.corpus_scan import get_signature
-from sparsemerge.documents.extraction import REASONS
+from sparsemerge.documents.extraction import REASONS, Doubt
 from sparsemerge.documents.quarantine import (
     Approval,
     load_approvals,
     load_approved_keys,
     update_approvals,
 )
+from sparsemerge.documents.storage import format_location, parse_location
+from sparsemerge.documents.tables import JSON_LINES_SUFFIXES
 from sparsemerge.errors import SparsemergeError
 
 logger = logging.getLogger(__name__)
@@ -40,7 +43,9 @@ COMMANDS = {
 
 def create_parser() -> argparse.ArgumentParser:
     """Returns the parser of the command line."""
-    parser = argparse.ArgumentParser(description="Review the files that may have hidden or struck-through text.")
+    parser = argparse.ArgumentParser(
+        description="Review the files that may have hidden text, and tables, archives and emails."
+    )
     subparsers = parser.add_subparsers(dest="command", required=True)
     for name, description in COMMANDS.items():
         command = subparsers.add_parser(name, help=description, description=description)
@@ -99,7 +104,7 @@ def _list_files(arguments: argparse.Namespace) -> None:
             print(json.dumps(_describe_approval(_create_approval(contract))))
             continue
         for reason in contract.reasons:
-            paths[reason].append(contract.identifier)
+            paths[reason].append(format_location(contract.identifier))
     for reason in filter(paths.__contains__, arguments.reason or REASONS):
         print(f"{reason} ({len(paths[reason])}): {REASONS[reason]}")
         _print_lines("  ", paths[reason])
@@ -108,13 +113,15 @@ def _list_files(arguments: argparse.Namespace) -> None:
 
 def _show_files(arguments: argparse.Namespace) -> None:
     file_count = 0
-    for contract in _iterate_contracts(arguments, arguments.approved):
+    for contract in _iterate_contracts(arguments, arguments.approved, repeats_files=True):
         file_count += 1
         if arguments.json:
             fields = {"doubts": [doubt._asdict() for doubt in contract.doubts], "text": contract.text}
             print(json.dumps(_describe_approval(_create_approval(contract)) | fields))
             continue
-        _print_lines("", [f"{contract.identifier} (key {contract.approval_key[:DISPLAYED_KEY_LENGTH]})"])
+        _print_lines(
+            "", [f"{format_location(contract.identifier)} (key {contract.approval_key[:DISPLAYED_KEY_LENGTH]})"]
+        )
         for reason in contract.reasons:
             print(f"  {reason}: {REASONS[reason]}")
             for doubt in contract.doubts:
@@ -152,22 +159,45 @@ def _revoke_files(arguments: argparse.Namespace) -> None:
     _print_approvals(present, arguments.json)
 
 
-def _iterate_contracts(arguments: argparse.Namespace, is_approved: bool) -> Iterator[Contract]:
-    """Yields the selected contracts with doubts. No exclusion covers them."""
-    approved_keys, select_path = load_approved_keys(arguments.directory), _compile_patterns(arguments)
+def _iterate_contracts(
+    arguments: argparse.Namespace, is_approved: bool, repeats_files: bool = False
+) -> Iterator[Contract]:
+    """Yields a contract for each selected approval. No exclusion covers them.
+
+    For the approval of a table or a container, that is its first contract, or each one with `repeats_files`.
+    """
+    approved_keys, select_path, last_path = load_approved_keys(arguments.directory), _compile_patterns(arguments), None
+
+    def select_file(path: Path) -> bool:
+        may_select_member = any(path.name in pattern or {"*", "?"} & set(pattern) for pattern in arguments.patterns)
+        return (select_path(path) or (is_container(path) and may_select_member)) and may_have_doubts(path)
+
     with _open_last_scan(arguments) as may_have_doubts:
-        for _, item in iterate_included_contracts(arguments, lambda path: select_path(path) and may_have_doubts(path)):
-            if not isinstance(item, Contract) or (item.approval_key in approved_keys) != is_approved:
+        for path, item in iterate_included_contracts(arguments, select_file):
+            if not isinstance(item, Contract):
                 continue
-            if _is_selected(arguments, item.approval_key, item.reasons):
-                yield item
+            contracts = [item]
+            if item.file_approval and (repeats_files or path != last_path):
+                key, location, (reason,) = item.file_approval
+                contracts.insert(
+                    0, dataclasses.replace(item, identifier=location, doubts=(Doubt(reason),), approval_key=key)
+                )
+            last_path = path
+            for contract in contracts:
+                is_selected = _is_selected(arguments, contract.approval_key, contract.reasons)
+                if (
+                    is_selected
+                    and (contract.approval_key in approved_keys) == is_approved
+                    and select_path(Path(contract.identifier))
+                ):
+                    yield contract
 
 
 @contextlib.contextmanager
 def _open_last_scan(arguments: argparse.Namespace) -> Iterator[Callable[[Path], bool]]:
     """Yields a predicate that is false for each file that is unchanged since a scan found no doubt in it."""
-    query = """SELECT signature FROM files, pragma_user_version
-        WHERE path = ? AND contract_count AND approval_key IS NULL AND user_version = ?"""
+    query = """SELECT signature FROM files, pragma_user_version WHERE path = ? AND contract_count
+        AND NOT EXISTS (SELECT 1 FROM approvals WHERE file = id) AND user_version = ?"""
     corpus_path, real_roots = arguments.directory / "corpus.sqlite", {root: root.resolve() for root in arguments.data}
 
     def may_have_doubts(path: Path) -> bool:
@@ -177,7 +207,7 @@ def _open_last_scan(arguments: argparse.Namespace) -> Iterator[Callable[[Path], 
         with contextlib.suppress(sqlite3.DatabaseError):
             if database.execute(query, [name, FORMAT_VERSION]).fetchall() == [(get_signature(name),)]:
                 return False
-        return not is_json_lines(path)
+        return not path.name.lower().endswith(JSON_LINES_SUFFIXES)
 
     uri = f"{corpus_path.absolute().as_uri()}?mode=ro" if corpus_path.exists() else ":memory:"
     with contextlib.closing(sqlite3.connect(uri, timeout=0, uri=True)) as database:
@@ -193,7 +223,10 @@ def _compile_patterns(arguments: argparse.Namespace) -> Callable[[Path], bool]:
     expressions = []
     for pattern in arguments.patterns:
         is_literal = os.path.lexists(pattern)
-        for path in [Path(pattern), *(() if is_literal else (directory / pattern for directory in arguments.data))]:
+        for path in [
+            parse_location(pattern),
+            *(() if is_literal else (directory / pattern for directory in arguments.data)),
+        ]:
             for name in {os.path.abspath(path), os.path.realpath(path)}:  # noqa: PTH100
                 expression = re.escape(name.rstrip("/"))
                 expressions.append(expression if is_literal else expression.replace(r"\*", ".*").replace(r"\?", "."))
@@ -212,7 +245,7 @@ def _create_approval(contract: Contract) -> Approval:
 
 
 def _describe_approval(approval: Approval) -> dict[str, object]:
-    return {"path": approval.path, "key": approval.key, "reasons": approval.reasons}
+    return {"path": format_location(approval.path), "key": approval.key, "reasons": approval.reasons}
 
 
 def _describe_mismatch(state: str) -> str:
@@ -220,7 +253,9 @@ def _describe_mismatch(state: str) -> str:
 
 
 def _print_approvals(approvals: list[Approval], is_json: bool) -> None:
-    _print_lines("", (json.dumps(_describe_approval(item)) if is_json else item.path for item in approvals))
+    _print_lines(
+        "", (json.dumps(_describe_approval(item)) if is_json else format_location(item.path) for item in approvals)
+    )
 
 
 def _print_lines(prefix: str, lines: Iterable[str]) -> None:

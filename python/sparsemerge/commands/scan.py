@@ -16,16 +16,16 @@ from typing import TypeVar
 
 import filelock
 
-from sparsemerge.documents.contracts import Contract, is_json_lines
+from sparsemerge.documents.contracts import Contract, has_records
 from sparsemerge.documents.corpus import Corpus, FileKeys
 from sparsemerge.documents.exclusion_store import list_new_patterns, list_patterns, store_patterns
 from sparsemerge.documents.exclusions import SKIP_PREFIX
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.fingerprints import Fingerprints
 from sparsemerge.documents.listing import Roots, list_roots
-from sparsemerge.documents.parallel_reading import read_files
 from sparsemerge.documents.quarantine import describe_quarantine
 from sparsemerge.documents.selection import Candidate, Selection
+from sparsemerge.documents.storage import format_location, parse_location
 from sparsemerge.errors import NoDataError, SparsemergeError
 from sparsemerge.redaction import add_redaction_arguments, list_redaction_lines
 from sparsemerge.run_directory import create_run_directory, is_member_directory
@@ -43,17 +43,17 @@ def add_selection_arguments(parser: argparse.ArgumentParser, requires_data: bool
     add_list_argument = functools.partial(parser.add_argument, action="extend", nargs="+")
     add_list_argument(
         "--data",
-        type=Path,
+        type=parse_location,
         required=requires_data,
         metavar="PATH",
-        help="directory of Word, OpenDocument, RTF, PDF, HTML, text and .jsonl files; may be repeated",
+        help="directory, file or s3:// URL with documents, tables, archives or emails; may be repeated",
     )
     add_list_argument(
         "--exclude",
         default=[],
         metavar="PATTERN",
-        help='withhold the text of the files, directories and "contract" values that match, and all that overlaps it; '
-        "* and ? are wildcards; may be repeated",
+        help="withhold the text of the files, directories and records that match, and all that overlaps it; "
+        "* and ? are wildcards, and FIELD=VALUE matches one field of a record; may be repeated",
     )
     add_list_argument(
         "--skip",
@@ -181,7 +181,7 @@ def _check_counts(contract_count: int, problem_counts: Mapping[str, int], roots:
     if problem_counts.get("excluded", 0) > contract_count:
         notes.append("--exclude also withholds the originals of a backup, unlike --skip")
     if not contract_count:
-        message = f"{', '.join(map(str, list_roots(roots)))} has no contracts to train on"
+        message = f"{', '.join(map(format_location, list_roots(roots)))} has no contracts to train on"
         raise NoDataError("; ".join([message, "check --data and the messages above", *notes]))
     for note in notes:
         logger.warning("%s", note)
@@ -210,26 +210,31 @@ def iterate_included_contracts(
     arguments: argparse.Namespace, select_path: Callable[[Path], bool]
 ) -> Iterator[tuple[Path, Contract | Problem]]:
     """Yields the contracts that no exclusion withholds, before quarantine, of the files that pass `select_path`."""
-    for path, item in _iterate_candidates(arguments, select_path):
+    for path, item in _iterate_candidates(arguments, select_path, reads_quarantined_files=True):
         yield path, item if isinstance(item, Problem) else item.contract
 
 
 def _iterate_candidates(
-    arguments: argparse.Namespace, select_path: Callable[[Path], bool]
+    arguments: argparse.Namespace, select_path: Callable[[Path], bool], reads_quarantined_files: bool = False
 ) -> Iterator[tuple[Path, Candidate | Problem]]:
     """Writes nothing, so it reads all files twice if an excluded text is new."""
     selection = Selection(arguments.data, list_exclusions(arguments), arguments.directory, is_review=True)
     selection.record_covered_files()
     selection.check_patterns()
 
-    def read_candidates(items: Iterable[Path | Problem]) -> Iterator[tuple[Path, Candidate | Problem]]:
-        for path, results in read_files(items, selection.create_candidate):
-            for item in _read_unless_output(path, results) if is_json_lines(path) else results:
+    def read_candidates(
+        items: Iterable[Path | Problem], is_complete: bool
+    ) -> Iterator[tuple[Path, Candidate | Problem]]:
+        for path, results in selection.read_candidates(items, lambda candidate: candidate):
+            for item in _read_unless_output(path, results) if has_records(path) else results:
+                if isinstance(item, Candidate) and item.is_file_quarantined and item.problem and not is_complete:
+                    yield path, item.problem
+                    break
                 yield path, item if isinstance(item, Problem) else item.exclusion_problem or item
 
     def iterate_distinct_fingerprints() -> Iterator[Fingerprints]:
         digests = set[int]()
-        for _, item in read_candidates(selection.list_files()):
+        for _, item in read_candidates(selection.list_files(), is_complete=False):
             if not (isinstance(item, Problem) or item.quarantine_problem or item.fingerprints[0] in digests):
                 digests.add(int(item.fingerprints[0]))
                 yield item.fingerprints
@@ -239,7 +244,8 @@ def _iterate_candidates(
     )
     matcher = selection.create_matcher()
     for path, item in read_candidates(
-        item for item in selection.list_files() if isinstance(item, Problem) or select_path(item)
+        (item for item in selection.list_files() if isinstance(item, Problem) or select_path(item)),
+        reads_quarantined_files,
     ):
         if isinstance(item, Candidate) and (detail := matcher.describe_overlap(item.fingerprints)):
             yield path, Problem(item.contract.identifier, "excluded", detail)
@@ -257,7 +263,10 @@ def _print_contracts(arguments: argparse.Namespace) -> None:
                 problem_counts[result.kind] += 1
                 continue
             contract_count += 1
-            line = json.dumps({"path": str(path), **result.training_record}, ensure_ascii=False)
+            line = json.dumps(
+                {"path": format_location(path if result.is_record else result.identifier), **result.training_record},
+                ensure_ascii=False,
+            )
             for separator in "\x85\u2028\u2029":  # Some readers of JSON Lines end a line at these.
                 line = line.replace(separator, f"\\u{ord(separator):04x}")
             # The error handler writes the undecodable bytes of a file name as JSON escapes.

@@ -33,7 +33,7 @@ def encode_chat(messages: list[dict[str, Any]], record: dict[str, Any]) -> str:
             fields[name] = value
     if not isinstance(fields.get("chat_template_kwargs", {}), dict):
         raise ValueError('"chat_template_kwargs" is not a JSON object')
-    return json.dumps({"messages": messages, **dict(sorted(fields.items()))}, ensure_ascii=False)
+    return json.dumps({"messages": messages, **dict(sorted(fields.items()))}, ensure_ascii=False, default=str)
 
 
 def remove_metadata(text: str) -> str:

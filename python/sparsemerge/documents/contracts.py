@@ -1,39 +1,39 @@
-"""Reads contracts from documents and from JSON Lines files."""
+"""Reads contracts from documents, records and containers."""
 
 import dataclasses
-import gzip
+import functools
+import hashlib
 import io
 import json
-import lzma
+import stat
 import unicodedata
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+from sparsemerge.documents import storage
 from sparsemerge.documents.chat_records import encode_chat, parse_messages, remove_metadata
-from sparsemerge.documents.decoding import detect_encoding, extract_decoded_text
-from sparsemerge.documents.extraction import Doubt, Extraction, Problem, describe_access_error
+from sparsemerge.documents.containers import CONTAINER_REASONS, check_member, iterate_members
+from sparsemerge.documents.decoding import extract_decoded_text
+from sparsemerge.documents.extraction import Doubt, Extraction, Fields, Problem
 from sparsemerge.documents.html import extract_html_file
-from sparsemerge.documents.listing import Roots, list_files
+from sparsemerge.documents.listing import Roots, list_files, list_roots
 from sparsemerge.documents.markdown import extract_markdown_text
 from sparsemerge.documents.office import extract_office_text
 from sparsemerge.documents.pdf import extract_pdf_text
-from sparsemerge.documents.quarantine import check_quarantine, compute_approval_key
-from sparsemerge.documents.renderers import RendererError
+from sparsemerge.documents.quarantine import Approval, check_quarantine, compute_approval_key
+from sparsemerge.documents.sources import MAXIMUM_CONTRACT_BYTES, MemberFilter, Source
+from sparsemerge.documents.tables import CONVERSATION_COLUMNS, JSON_LINES_SUFFIXES, TABLE_SUFFIXES, iterate_rows
 
-# Limits one document file or one JSON line, each of which is held in memory.
-MAXIMUM_CONTRACT_BYTES = 256 << 20
-ENCODING_PREFIX_BYTES = 128 << 10
-JSON_LINES_OPENERS: dict[str, Callable[..., Any]] = {
-    ".jsonl": open,
-    ".ndjson": open,
-    ".jsonl.gz": gzip.open,
-    ".jsonl.xz": lzma.open,
-}
+# The formats that need an approval, with its reason. A share has many such files that nobody means to train on.
+APPROVAL_REASONS = CONTAINER_REASONS | dict.fromkeys(TABLE_SUFFIXES, "table")
+RECORD_SUFFIXES = JSON_LINES_SUFFIXES + TABLE_SUFFIXES
+# Exclusions match all other fields.
+TRAINED_FIELDS = {"text", "prompt", "completion", "instruction", "input", "output", "history", *CONVERSATION_COLUMNS}
 SYMBOL_BULLET = "\uf0b7"  # Some writers omit its font.
-RECORD_FORMS = 'a JSON object with "text", with "prompt" and "completion", or with "messages"'
+RECORD_FORMS = 'a record with "text", with "prompt" and "completion", or with "messages"'
 OFFICE_SUFFIXES = [".docx", ".docm", ".dotx", ".dotm", ".doc", ".dot", ".odt", ".ott", ".rtf", ".wpd"]
-EXTRACTORS: dict[str, Callable[[bytes, Path], Extraction]] = {
+EXTRACTORS: dict[str, Callable[[bytes, Path | None], Extraction]] = {
     ".txt": lambda content, _: extract_decoded_text(content, Extraction),
     ".md": lambda content, _: extract_decoded_text(content, extract_markdown_text),
     **dict.fromkeys([".html", ".htm", ".xhtml"], extract_html_file),
@@ -59,11 +59,21 @@ class Contract:
     # A contract with doubts must pass check_quarantine before it is used.
     doubts: tuple[Doubt, ...] = ()
     approval_key: str = ""
+    # So must one from a table or a container.
+    file_approval: Approval | None = None
+    fields: Fields = ()
+    is_record: bool = False
 
     @property
     def reasons(self) -> tuple[str, ...]:
         """The distinct reasons of `doubts`."""
         return tuple(sorted({doubt.reason for doubt in self.doubts}))
+
+    @property
+    def approvals(self) -> list[Approval]:
+        """Those that it needs: first its file's, then its own."""
+        own = Approval(self.approval_key, self.identifier, self.reasons)
+        return [*filter(None, [self.file_approval]), *([own] if self.doubts else [])]
 
     @property
     def training_record(self) -> dict[str, Any]:
@@ -81,48 +91,88 @@ def decode_record(objective: str, text: str) -> dict[str, Any]:
     return {"text": text} if objective == "text" else json.loads(text)
 
 
-def is_json_lines(path: Path) -> bool:
-    """Reports whether the file holds one contract per line."""
-    return path.name.lower().endswith(tuple(JSON_LINES_OPENERS))
+def has_records(path: Path) -> bool:
+    """Reports whether the file holds one contract per line or row."""
+    return path.name.lower().endswith(RECORD_SUFFIXES)
 
 
-def read_file(path: Path) -> Iterator[Contract | Problem]:
-    """Yields the contracts of one file, and a Problem for each part of it that is not used."""
+def is_container(path: Path) -> bool:
+    """Reports whether the file holds other files."""
+    return path.name.lower().endswith(tuple(CONTAINER_REASONS))
+
+
+def read_file(file: Path | Source, filter_member: MemberFilter = check_member) -> Iterator[Contract | Problem]:
+    """Yields the contracts of one file or member, and a Problem for each part of it that is not used."""
+    source = Source(file) if isinstance(file, Path) else file
     try:
-        if not path.is_file():
-            yield Problem(str(path), "unreadable", "not a regular file, or a broken link")
-        elif is_json_lines(path):
-            yield from _read_json_lines(path)
-        elif path.suffix.lower() not in EXTRACTORS:
-            yield Problem(str(path), "unsupported", "save it as .docx, .odt, .rtf, .pdf, .html, .txt or .jsonl")
-        elif (size := path.stat().st_size) == 0:
-            yield Problem(str(path), "empty", "it has 0 bytes")
-        elif size > MAXIMUM_CONTRACT_BYTES:
-            yield Problem(str(path), "unreadable", f"it exceeds {MAXIMUM_CONTRACT_BYTES >> 20} MiB; split it")
+        if not (source.member_names or stat.S_ISREG(storage.get_target_status(source.path).st_mode)):
+            yield source.create_problem("unreadable", "not a regular file")
+        elif not source.has_suffix(*EXTRACTORS, *RECORD_SUFFIXES, *CONTAINER_REASONS):
+            yield source.create_problem("unsupported", "save it as .docx, .odt, .rtf, .pdf, .html, .txt or .jsonl")
+        elif not source.get_size():
+            yield source.create_problem("empty", "it has 0 bytes")
+        elif source.has_suffix(*RECORD_SUFFIXES):
+            yield from _read_records(source)
+        elif source.has_suffix(*CONTAINER_REASONS):
+            for member in list_members(source, filter_member):
+                yield from [member] if isinstance(member, Problem) else read_file(member, filter_member)
         else:
-            extraction = EXTRACTORS[path.suffix.lower()](content := path.read_bytes(), path)
-            yield from (Problem(str(path), kind, detail) for kind, detail in extraction.omissions.items())
-            if extraction.text or not extraction.omissions:
-                text = _normalize_text(extraction.text.replace("\N{SOFT HYPHEN}", "").replace(SYMBOL_BULLET, "•"))
-                contract = Contract(text, str(path), path.parent.name, linked_paths=extraction.linked_paths)
-                key = compute_approval_key(content, extraction)
-                contract = dataclasses.replace(contract, doubts=extraction.doubts, approval_key=key)
-                yield _check_contract(str(path), contract)
-    except UnicodeDecodeError as error:
-        yield Problem(str(path), "unreadable", f"byte {error.start} is not {error.encoding}; save the file as UTF-8")
+            yield from _read_document(source)
     except Exception as error:  # The parsers raise many types, and one damaged file must not end the scan.
-        if isinstance(error, OSError) and error.errno:
-            yield describe_access_error(str(path), error)
-        else:
-            detail = f"{type(error).__name__}: {' '.join(str(error).split())}"
-            yield Problem(str(path), "unreadable", detail, isinstance(error, RendererError | MemoryError))
+        yield source.describe_error(error)
+
+
+def list_members(container: Source, filter_member: MemberFilter) -> Iterator[Source | Problem]:
+    """Yields what read_file would read next."""
+    try:
+        container = dataclasses.replace(container, approval=_create_file_approval(container))
+    except Exception as error:
+        yield container.describe_error(error)
+    else:
+        yield from iterate_members(container, filter_member)
 
 
 def read_contracts(roots: Roots) -> Iterator[Contract | Problem]:
-    """Yields the result of read_file for every file of list_files. Each file with doubts is quarantined."""
+    """Yields the result of read_file for every file of list_files. Each file that needs an approval is quarantined."""
     for path in list_files(roots):
         for item in [path] if isinstance(path, Problem) else read_file(path):
+            if isinstance(item, Contract) and path in list_roots(roots):
+                item = dataclasses.replace(item, file_approval=None)
             yield item if isinstance(item, Problem) else check_quarantine(item, frozenset()) or item
+            if isinstance(item, Contract) and item.file_approval:
+                break
+
+
+def _create_file_approval(source: Source) -> Approval | None:
+    if source.member_names or not (reason := APPROVAL_REASONS.get(source.path.suffix.lower())):
+        return source.approval
+    digest = hashlib.sha256()
+    with source.open_content() as file:
+        while block := file.read(1 << 20):
+            digest.update(block)
+    return Approval(digest.hexdigest(), source.location, (reason,))
+
+
+def _read_document(source: Source) -> Iterator[Contract | Problem]:
+    if source.get_size() > MAXIMUM_CONTRACT_BYTES:
+        yield source.create_problem("unreadable", f"it exceeds {MAXIMUM_CONTRACT_BYTES >> 20} MiB; split it")
+        return
+    with source.open_content() as file:
+        content, (*_, suffix) = file.read(), source.location.lower().split(".")
+    extraction = EXTRACTORS[f".{suffix}"](content, None if source.member_names else source.path)
+    yield from (source.create_problem(kind, detail) for kind, detail in extraction.omissions.items())
+    if extraction.text or not extraction.omissions:
+        contract = Contract(
+            _normalize_text(extraction.text.replace("\N{SOFT HYPHEN}", "").replace(SYMBOL_BULLET, "•")),
+            source.location,
+            Path(source.location).parent.name,
+            linked_paths=extraction.linked_paths,
+            doubts=extraction.doubts,
+            approval_key=compute_approval_key(content, extraction),
+            file_approval=source.approval,
+            fields=source.fields,
+        )
+        yield _check_contract(source.location, contract)
 
 
 def _normalize_text(text: str) -> str:
@@ -132,43 +182,41 @@ def _normalize_text(text: str) -> str:
 
 def _check_contract(location: str, contract: Contract) -> Contract | Problem:
     if not contract.text:
-        return Problem(location, "empty", "it has no text")
+        return Problem(location, "empty", "it has no text", fields=contract.fields)
     if "\0" in contract.text:
-        return Problem(location, "unreadable", "it contains NUL characters; save the file as UTF-8")
+        return Problem(
+            location, "unreadable", "it contains NUL characters; save the file as UTF-8", fields=contract.fields
+        )
     contract.text.encode()  # Raises on the unpaired surrogates that JSON escapes and undecodable bytes produce.
     return contract
 
 
-def _read_json_lines(path: Path) -> Iterator[Contract | Problem]:
-    opener = next(opener for suffix, opener in JSON_LINES_OPENERS.items() if path.name.lower().endswith(suffix))
-    with opener(path, "rb") as file:
-        prefix = file.read(ENCODING_PREFIX_BYTES)
-        if prefix[-1:] >= b"\x80":  # The only character that is not ASCII may be incomplete.
-            prefix += file.read(4)
-    encoding, omissions = detect_encoding(prefix)
-    yield from (Problem(str(path), kind, detail) for kind, detail in omissions.items())
-    is_empty = True
-    with opener(path, "rt", encoding=encoding, errors="surrogateescape") as file:
-        for line_number, line in enumerate(iter(lambda: file.readline(MAXIMUM_CONTRACT_BYTES), ""), start=1):
-            if line := line.lstrip("\N{BYTE ORDER MARK}").strip():
-                is_empty = False
-                yield _parse_record(f"{path}:{line_number}", line)
-    if is_empty:
-        yield Problem(str(path), "empty", "it has no records")
-
-
-def _parse_record(location: str, line: str) -> Contract | Problem:
-    try:
-        record = json.loads(line)
-        objective, text = _encode_record(record)
-        fields = {key: str(record[key]) for key in ("id", "type", "label", "contract") if record.get(key) is not None}
-        identifier, kind = fields.get("id") or location, fields.get("type", "")
-        contract = Contract(text, identifier, kind, fields.get("label"), objective, fields.get("contract"))
-        return _check_contract(location, contract)
-    except (json.JSONDecodeError, UnicodeError, RecursionError) as error:
-        return Problem(location, "unreadable", f"expected one JSON object per line, in UTF-8: {error}")
-    except ValueError as error:
-        return Problem(location, "unreadable", str(error))
+def _read_records(source: Source) -> Iterator[Contract | Problem]:
+    row, get_approval = None, functools.cache(lambda: _create_file_approval(source))
+    for row in iterate_rows(source):
+        if isinstance(row, Problem):
+            yield row
+            continue
+        location, cells = f"{source.location}:{row[0]}", row[1]
+        if isinstance(cells, str):
+            yield Problem(location, "unreadable", cells, fields=source.fields)
+            continue
+        fields = (*source.fields, *(cell for cell in cells if cell[0] not in TRAINED_FIELDS))
+        try:
+            objective, text = _encode_record(record := dict(cells))
+            names = {
+                key: str(record[key]) for key in ("id", "type", "label", "contract") if record.get(key) is not None
+            }
+            identifier, kind = names.get("id") or location, names.get("type", "")
+            contract = Contract(text, identifier, kind, names.get("label"), objective, names.get("contract"))
+            contract = dataclasses.replace(contract, file_approval=get_approval(), fields=fields, is_record=True)
+            yield _check_contract(location, contract)
+        except UnicodeError:
+            yield Problem(location, "unreadable", "it has invalid bytes; save the file as UTF-8", fields=fields)
+        except (ValueError, RecursionError) as error:
+            yield Problem(location, "unreadable", str(error), fields=fields)
+    if row is None:
+        yield source.create_problem("empty", "it has no records")
 
 
 def _encode_record(record: Any) -> tuple[str, str]:

@@ -13,11 +13,11 @@ from typing import Any
 import numpy
 from numpy.typing import NDArray
 
-from sparsemerge.documents import corpus_units
+from sparsemerge.documents import corpus_units, storage
 from sparsemerge.documents.corpus_database import CorpusDatabase
 from sparsemerge.documents.corpus_scan import CorpusScan, compute_key, get_signature
 from sparsemerge.documents.evaluation_set import HELD_OUT_PERIOD
-from sparsemerge.documents.listing import Roots, resolve_data_directories
+from sparsemerge.documents.listing import Roots, list_roots, resolve_data_directories
 from sparsemerge.documents.quarantine import load_approved_keys
 from sparsemerge.documents.selection import Selection, UnreadFile
 from sparsemerge.errors import SparsemergeError
@@ -62,6 +62,7 @@ class Corpus:
 
         With `file_keys`, a result of list_file_keys, all other files are reported instead of read.
         """
+        storage.update_listings(list_roots(roots))
         self.data_directories = resolve_data_directories(roots)
         (selection := Selection(roots, lines, self.directory)).record_covered_files()
         selection.check_patterns()
@@ -198,7 +199,7 @@ class Corpus:
             raise SparsemergeError(f"cannot read {self.path}: {error}; delete it to rebuild it") from error
 
     def _check_dependencies(self) -> Iterator[tuple[int, bool]]:
-        query = "SELECT id, approval_key FROM files WHERE approval_key IS NOT NULL AND contract_count"
+        query = "SELECT id, key FROM approvals CROSS JOIN files ON id = file WHERE is_given AND contract_count"
         if rows := self._database.execute(query).fetchall():
             approved_keys = load_approved_keys(self.directory)
             yield from ((file_id, True) for file_id, key in rows if key not in approved_keys)

@@ -20,6 +20,7 @@ SLOT_ALIGNMENT_BYTES = 64
 # "contract" field, or else its own digest. `unit` is the `group_key` of the group's representative draft. The first
 # row of a group has the group's sketch. A `checksum` identifies the texts from which a sketch or the units were made.
 # `dependencies` lists the files on which the contracts of a file depend: itself, and what a web page links.
+# `approvals` lists those that they need. A file `is_retried` at each scan if its problem may be temporary.
 # Until a scan has applied the exclusions to a contract, its `is_held_out` is NULL: see also documents.evaluation_set.
 # A corpus before version 6 lacks these tables. It is rebuilt, and so loses its evaluation set.
 VERSION_6_SCHEMA = """
@@ -48,8 +49,10 @@ CREATE VIEW passages AS SELECT samples.rowid AS rowid, file, key, text FROM copi
 # The text of a passage is in a row of `slots`, which is overwritten and reused but never deleted or resized. Otherwise
 # SQLite would move rows between pages, and leave old copies of them that `secure_delete` does not erase.
 VERSION_9_CHANGES = """
-ALTER TABLE files ADD COLUMN approval_key TEXT;
-CREATE INDEX files_with_doubts ON files (approval_key) WHERE approval_key IS NOT NULL;
+ALTER TABLE files ADD COLUMN has_records INTEGER;
+ALTER TABLE files ADD COLUMN is_retried INTEGER;
+CREATE TABLE approvals (
+    file INTEGER REFERENCES files ON DELETE CASCADE, key TEXT, is_given INTEGER, PRIMARY KEY (file, key)) WITHOUT ROWID;
 CREATE TABLE fingerprints (contract INTEGER PRIMARY KEY REFERENCES contracts ON DELETE CASCADE, content BLOB);
 CREATE TABLE settings (name TEXT PRIMARY KEY, value TEXT);
 CREATE TABLE evaluation_contracts (digest INTEGER UNIQUE, objective TEXT, group_key INTEGER, content BLOB);

@@ -12,13 +12,12 @@ import zlib
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
-from sparsemerge.documents import evaluation_set
-from sparsemerge.documents.contracts import Contract
+from sparsemerge.documents import evaluation_set, storage
+from sparsemerge.documents.containers import CONTAINER_REASONS
 from sparsemerge.documents.corpus_database import CorpusDatabase
 from sparsemerge.documents.corpus_units import CHECKSUM_SHIFT, assign_units, get_compared_text
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.fingerprints import compute_key_digest
-from sparsemerge.documents.parallel_reading import read_files
 from sparsemerge.documents.selection import Candidate, Selection
 from sparsemerge.documents.similarity import compute_sketch
 from sparsemerge.documents.text_matcher import TextMatcher
@@ -26,7 +25,6 @@ from sparsemerge.documents.text_matcher import TextMatcher
 PASSAGE_LENGTH = 4000
 COMMIT_INTERVAL_SECONDS = 5
 INSERT_ABSENT_FILES = "REPLACE INTO absent_files (path) SELECT path FROM files WHERE contract_count AND {}"
-HAS_PROBLEM = "EXISTS (SELECT 1 FROM problems WHERE file = files.id AND kind = '{}')"
 # Sorting once after the first scan avoids a random write per passage. The temporary files hold no text.
 CREATE_KEY_INDEX = """
 PRAGMA temp_store = FILE; CREATE INDEX IF NOT EXISTS samples_by_key ON samples (objective, key, contract);
@@ -61,7 +59,7 @@ class CorpusScan:
             self._invalidate_files()
             scan, commit_time = self._database.query_number("SELECT max(scan) FROM files") + 1, time.monotonic()
             items = map(record_signature, self._list_changed_files(scan, may_be_read))
-            for path, results in read_files(items, self._index_contract):
+            for path, results in self._selection.read_candidates(items, _index_contract):
                 self._add_file(path, signatures.popleft(), scan, results)
                 if time.monotonic() - commit_time > COMMIT_INTERVAL_SECONDS:
                     self._database.commit()
@@ -104,68 +102,75 @@ class CorpusScan:
             evaluation_set.restore_evaluation_set(database, selection.key)
         if database.replace_setting("redaction", selection.redactor.revision) != selection.redactor.revision:
             database.execute(query)
-        generations = {str(exclusion.generation) for exclusion in selection.exclusions}
-        if not generations.issuperset(database.replace_setting("exclusions", " ".join(generations)).split()):
-            database.execute(f"{query} WHERE {HAS_PROBLEM.format('excluded')}")
+        generations = {str(exclusion.generation): exclusion for exclusion in selection.exclusions}
+        previous_generations = set(database.replace_setting("exclusions", " ".join(generations)).split())
+        if any(
+            generations[item].is_skip for item in generations.keys() - previous_generations
+        ):  # It may match members.
+            for suffix in CONTAINER_REASONS:
+                database.execute(f"{query} WHERE contract_count AND CAST(path AS TEXT) LIKE ?", [f"%{suffix}"])
+        if previous_generations - generations.keys():
+            database.execute(f"{query} WHERE id IN (SELECT file FROM problems WHERE kind IN ('excluded', 'skipped'))")
 
     def _list_changed_files(self, scan: int, may_be_read: Callable[[bytes], bool]) -> Iterator[Path | Problem]:
         """Omits the files that need not be read again, and marks them as seen by `scan`."""
-        query = f"""SELECT id, signature, contract_count, approval_key, {HAS_PROBLEM.format("unreadable")},
-            {HAS_PROBLEM.format("quarantined")} FROM files WHERE path = ?"""
+        query = "SELECT id, signature, contract_count, is_retried FROM files WHERE path = ?"
+        approvals_query = "SELECT key, is_given FROM approvals WHERE file = ?"
         resolve_directory = functools.lru_cache(maxsize=1)(os.path.realpath)
         for item in self._selection.list_files():
             if isinstance(item, Problem):
                 yield item
                 continue
             row = self._database.execute(query, [path := os.fsencode(item)]).fetchone()
-            file_id, signature, contract_count, approval_key, is_unreadable, is_quarantined = row or [None] * 6
-            is_changed = signature != get_signature(path, resolve_directory)
-            is_changed |= bool(approval_key) and (approval_key in self._selection.approved_keys) == is_quarantined
-            # A file that could not be read is tried again, because the cause may have been temporary.
-            if (is_changed or is_unreadable) and may_be_read(path):
+            file_id, signature, contract_count, is_retried = row or [None] * 4
+            is_changed = signature != self._mark_named_file(item, get_signature(path, resolve_directory))
+            for key, is_given in self._database.execute(approvals_query, [file_id]):
+                is_changed |= (key in self._selection.approved_keys) != is_given
+            if (is_changed or is_retried) and may_be_read(path):
                 yield item
             elif is_changed or (contract_count and not may_be_read(path)):  # Another command may have read it.
                 yield Problem(str(item), "skipped", "it is new to the running trainer, and is read at the next start")
             else:
                 self._database.execute("UPDATE files SET scan = ? WHERE id = ?", [scan, file_id])
 
-    def _index_contract(self, contract: Contract) -> _IndexedContract:
-        candidate = self._selection.create_candidate(contract)
-        contract = candidate.contract
-        content = contract.identifying_text
-        if contract.objective == "text":
-            texts = (content[start : start + PASSAGE_LENGTH] for start in range(0, len(content), PASSAGE_LENGTH))
-            passages = {compute_key(text, "text"): text for text in texts}
-        else:
-            passages = {compute_key(content, contract.objective): contract.text}
-        digest = compute_key(content, contract.objective + (ascii(contract.group) if contract.group else ""))
-        sketch = None if contract.group else compute_sketch(get_compared_text(contract.training_record))
-        return _IndexedContract(candidate, digest, passages, sketch)
+    def _mark_named_file(self, path: Path, signature: str | None) -> str | None:
+        """A file is read again if --data no longer names it, because it may then need an approval."""
+        return f"{signature} named" if signature and path in self._selection.named_files else signature
 
     def _add_file(
         self, path: Path, signature: str | None, scan: int, results: Iterable[_IndexedContract | Problem]
     ) -> None:
         execute, encoded_path = self._database.execute, os.fsencode(path)
         execute("DELETE FROM files WHERE path = ?", [encoded_path])
-        file_id = execute("INSERT INTO files VALUES (NULL, ?, NULL, 0, ?, NULL)", [encoded_path, scan]).lastrowid
-        contract_count, linked_paths, approval_key = 0, set[bytes](), None
+        query = "INSERT INTO files (path, contract_count, scan) VALUES (?, 0, ?)"
+        file_id, linked_paths = execute(query, [encoded_path, scan]).lastrowid, set[bytes]()
+        contract_count, has_records, is_retried = 0, False, False
         for result in results:
-            if not isinstance(result, Problem):
-                approval_key = result.candidate.contract.approval_key or None
-                linked_paths.update(map(os.fsencode, result.candidate.contract.linked_paths))
-                if not (problem := result.candidate.exclusion_problem or result.candidate.quarantine_problem):
-                    contract_count += 1
-                    execute("REPLACE INTO copies VALUES (?, ?)", [file_id, self._add_contract(result)])
-                    continue
+            if isinstance(result, Problem):
+                self._add_problem(file_id, result)
+                is_retried |= result.is_temporary or (result.kind, result.location) == ("unreadable", str(path))
+                continue
+            candidate, approved_keys = result.candidate, self._selection.approved_keys
+            for key, _, _ in candidate.contract.approvals:
+                execute("INSERT OR IGNORE INTO approvals VALUES (?, ?, ?)", [file_id, key, key in approved_keys])
+            linked_paths.update(map(os.fsencode, candidate.contract.linked_paths))
+            if problem := candidate.problem:
+                self._add_problem(file_id, problem)
             else:
-                problem = result
-            execute("INSERT INTO problems VALUES (?, ?, ?)", [file_id, problem.kind, str(problem)])
+                contract_count, has_records = contract_count + 1, has_records or candidate.contract.is_record
+                execute("REPLACE INTO copies VALUES (?, ?)", [file_id, self._add_contract(result)])
+            if candidate.is_file_quarantined:
+                break
         if contract_count:
             rows = [(encoded_path, signature), *((linked, get_signature(linked)) for linked in sorted(linked_paths))]
             self._database.executemany("INSERT INTO dependencies VALUES (?, ?, ?)", [(file_id, *row) for row in rows])
         # Without a signature, each scan reads the file again.
-        query = "UPDATE files SET contract_count = ?, signature = ?, approval_key = ? WHERE id = ?"
-        execute(query, [contract_count, None if linked_paths else signature, approval_key, file_id])
+        signature = None if linked_paths else self._mark_named_file(path, signature)
+        query = "UPDATE files SET contract_count = ?, signature = ?, has_records = ?, is_retried = ? WHERE id = ?"
+        execute(query, [contract_count, signature, has_records, is_retried, file_id])
+
+    def _add_problem(self, file_id: int | None, problem: Problem) -> None:
+        self._database.execute("INSERT INTO problems VALUES (?, ?, ?)", [file_id, problem.kind, str(problem)])
 
     def _add_contract(self, indexed: _IndexedContract) -> int | None:
         execute, contract = self._database.execute, indexed.candidate.contract
@@ -202,8 +207,7 @@ class CorpusScan:
         for contract_id, fingerprints in database.iterate_fingerprints(condition) if matcher.groups else ():
             if detail := matcher.describe_overlap(fingerprints):
                 for file_id, path in database.execute(query, [contract_id]).fetchall():
-                    message = str(Problem(os.fsdecode(path), "excluded", detail))
-                    database.execute("INSERT INTO problems VALUES (?, 'excluded', ?)", [file_id, message])
+                    self._add_problem(file_id, Problem(os.fsdecode(path), "excluded", detail))
                     file_ids.add((file_id,))
                 database.execute("DELETE FROM copies WHERE contract = ?", [contract_id])
         count = "(SELECT count(*) FROM copies WHERE file = ?1)"
@@ -213,10 +217,23 @@ class CorpusScan:
             self._delete_unused_contracts()
 
 
+def _index_contract(candidate: Candidate) -> _IndexedContract:
+    contract = candidate.contract
+    content = contract.identifying_text
+    if contract.objective == "text":
+        texts = (content[start : start + PASSAGE_LENGTH] for start in range(0, len(content), PASSAGE_LENGTH))
+        passages = {compute_key(text, "text"): text for text in texts}
+    else:
+        passages = {compute_key(content, contract.objective): contract.text}
+    digest = compute_key(content, contract.objective + (ascii(contract.group) if contract.group else ""))
+    sketch = None if contract.group else compute_sketch(get_compared_text(contract.training_record))
+    return _IndexedContract(candidate, digest, passages, sketch)
+
+
 def get_signature(path: bytes, resolve_directory: Callable[[bytes], bytes] = os.path.realpath) -> str:
     """Includes the real location, because a file keeps its status when its directory is moved behind a link."""
     try:
-        status, location = os.lstat(path), resolve_directory(path.rpartition(b"/")[0])
+        status, location = storage.get_status(path), resolve_directory(path.rpartition(b"/")[0])
         if stat.S_ISLNK(status.st_mode):
             status = os.lstat(location := os.path.realpath(path))
     except OSError:

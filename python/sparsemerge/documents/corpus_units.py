@@ -18,7 +18,9 @@ CHECKSUM_SHIFT = 28
 MAXIMUM_SKETCHED_PASSAGES = 1000
 # Maps an SQL condition to the reason why its files prevent private training.
 UNIT_PROBLEMS = {
-    "group_key = digest AND contract_count > 1": 'Lines of {} may be of one contract; give each the field "contract".',
+    "group_key = digest AND contract_count > 1 AND has_records": (
+        'Records of {} may be of one contract; give each the field "contract".'
+    ),
     "is_ambiguous AND NOT is_draft": "The near-duplicates of {} link contracts that do not resemble each other.",
     "is_ambiguous AND is_draft": "Remove or --skip those near-duplicates, which are in {}.",
 }

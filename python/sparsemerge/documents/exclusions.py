@@ -3,14 +3,17 @@
 import contextlib
 import dataclasses
 import fnmatch
+import functools
 import os
 import re
 import secrets
 import unicodedata
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from sparsemerge.documents.access_thread import record_access
+from sparsemerge.documents.extraction import MEMBER_PATH_FIELD, Fields
+from sparsemerge.documents.storage import parse_location
 
 # A line with this prefix applies to paths alone.
 SKIP_PREFIX = "skip:"
@@ -92,12 +95,32 @@ class PathMatcher:
             if any(map(expression.match, self._list_texts(path, exclusion.roots, uses_current_root)))
         }
 
-    def match_contract(self, value: str) -> set[Exclusion]:
-        """Returns the exclusions that match the "contract" value of a record, as a whole or as a path."""
-        parts = value.replace("\\", "/").split("/")
-        texts = [text for count in range(len(parts)) for text in list_spellings("/".join(parts[: count + 1]))]
-        expressions = self._expressions.items() if any(map(self._any_expression.match, texts)) else ()
-        return {item for item, expression in expressions if not item.is_skip and any(map(expression.match, texts))}
+    def match_fields(self, fields: Fields) -> set[Exclusion]:
+        """Returns the exclusions that match a value, as a whole or as a path. `NAME=VALUE` matches only that field.
+
+        Those of --skip match only the path of a container's member.
+        """
+        matches = set[Exclusion]()
+        for name, value in _flatten_fields(fields) if self.forms else ():
+            if is_member := name == MEMBER_PATH_FIELD:
+                texts, pairs = self._list_texts(value, self._earlier_roots), set[str]()
+            else:
+                texts, pairs = (
+                    set(list_spellings(value := value.replace("\\", "/"))),
+                    set(list_spellings(f"{name}={value}")),
+                )
+            for item, expression in self._field_expressions.items():
+                if is_member or not item.is_skip:
+                    is_match = any(map(expression.match, texts | pairs if "=" in item.pattern else texts))
+                    matches.update([item] * is_match)
+        return matches
+
+    @functools.cached_property
+    def _field_expressions(self) -> dict[Exclusion, re.Pattern[str]]:
+        return {
+            exclusion: _compile_forms(re.sub(" *= *", "=", form, count=1) + end for form in forms for end in ("", "/*"))
+            for exclusion, forms in self.forms.items()
+        }
 
     def match_character_classes(self, path: str) -> list[Exclusion]:
         """Returns the exclusions that may have matched `path` before 0.5.0, because [ began a class."""
@@ -122,7 +145,9 @@ class PathMatcher:
 
     def _list_forms(self, exclusion: Exclusion) -> set[str]:
         """The pattern may be relative to the root or to the working directory, or absolute."""
-        normalized = os.path.normpath(exclusion.pattern.removeprefix(SKIP_PREFIX).strip().replace("\\", "/"))
+        normalized = os.path.normpath(
+            parse_location(exclusion.pattern.removeprefix(SKIP_PREFIX).strip().replace("\\", "/"))
+        )
         forms = {normalized, normalized.lstrip("/"), *exclusion.forms}
         record_access(normalized)
         with contextlib.suppress(FileNotFoundError):  # The working directory was deleted.
@@ -130,6 +155,19 @@ class PathMatcher:
             forms.update(os.path.relpath(normalized, root) for root in (*self._roots, *self._parents))
         forms |= {form.replace("**/", "") for form in forms}
         return {spelling for form in forms for spelling in list_spellings(form)}
+
+
+def _flatten_fields(fields: Iterable[tuple[str, object]]) -> Iterator[tuple[str, str]]:
+    """A nested value has the name of its innermost key. A table stores whole numbers as floats if one is missing."""
+    for name, value in fields:
+        if isinstance(value, dict):
+            yield from _flatten_fields(value.items())
+        elif isinstance(value, list | tuple):
+            yield from _flatten_fields((name, item) for item in value)
+        elif isinstance(value, float):
+            yield from [(name, str(int(value)))] if value.is_integer() else []
+        elif value is not None:
+            yield name, (value.decode(errors="replace") if isinstance(value, bytes) else str(value)).strip()
 
 
 def _compile_forms(forms: Iterable[str]) -> re.Pattern[str]:

@@ -3,9 +3,11 @@
 import dataclasses
 import errno
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from tinycss2.color3 import RGBA, parse_color
+
+from sparsemerge.documents.storage import format_location
 
 MAXIMUM_TINY_POINTS = 2
 # Text is legible if it differs from its background by this much, of 255, in red, green or blue.
@@ -18,9 +20,17 @@ REASONS = {
     "script": "the page has a script, which is not run and may hide any text",
     "style-sheet": "the page has a remote, missing or imported style sheet that may hide text, or one that adds words",
     "markup": "the file has deleted, hidden or shaded text of a kind that may remain in what is read",
+    "table": "the file has a text column, but may hold other data than contracts",
+    "archive": "the file is an archive, and may be a backup",
+    "email": "the file is an email, and may be private correspondence",
 }
 ROMAN_NUMERALS = {1000: "m", 900: "cm", 500: "d", 400: "cd", 100: "c", 90: "xc", 50: "l", 40: "xl"}
 ROMAN_NUMERALS |= {10: "x", 9: "ix", 5: "v", 4: "iv", 1: "i"}
+
+# The names and the values that exclusions match. A value can be nested.
+Fields = tuple[tuple[str, Any], ...]
+# The name of a field whose value is the absolute path of a container's member. No record can have it.
+MEMBER_PATH_FIELD = "\0path"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -34,9 +44,10 @@ class Problem:
     kind: str
     detail: str
     is_temporary: bool = False
+    fields: Fields = ()
 
     def __str__(self) -> str:
-        return f"{self.location!r} is {self.kind}: {self.detail}"
+        return f"{format_location(self.location)!r} is {self.kind}: {self.detail}"
 
 
 def describe_access_error(location: str, error: OSError) -> Problem:

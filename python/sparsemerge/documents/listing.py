@@ -8,7 +8,7 @@ import time
 from collections.abc import Container, Iterator, Sequence
 from pathlib import Path
 
-from sparsemerge.documents import identities
+from sparsemerge.documents import identities, storage
 from sparsemerge.documents.access_thread import record_access
 from sparsemerge.documents.exclusions import Exclusion, PathMatcher, compile_patterns, is_inside
 from sparsemerge.documents.extraction import Problem, describe_access_error
@@ -74,7 +74,7 @@ def list_roots(roots: Roots) -> Sequence[Path]:
 def resolve_data_directories(roots: Roots) -> list[str]:
     """Returns the real path of each root, or of its parent if it is a file."""
     record_access(", ".join(map(str, list_roots(roots))))
-    return [os.path.realpath(root if root.is_dir() else root.parent) for root in list_roots(roots)]
+    return [os.path.realpath(root if storage.is_directory(root) else root.parent) for root in list_roots(roots)]
 
 
 def list_files(roots: Roots) -> Iterator[Path | Problem]:
@@ -112,12 +112,15 @@ class Walker:
         resolves_root: bool = False,
         parents: Sequence[str] = (),
     ) -> None:
+        storage.update_listings([root], is_forced=False)
         record_access(str(root))
-        if not root.exists():
-            raise SparsemergeError(f"the data path {root} does not exist; pass a directory of contracts with --data")
-        self._root, self._directory = root, root if root.is_dir() else root.parent
+        if not storage.is_present(root):
+            location = storage.format_location(root)
+            raise SparsemergeError(f"the data path {location} does not exist; pass your contracts with --data")
+        self._root, self._directory = root, root if storage.is_directory(root) else root.parent
         self.real_root, self._root_steps = _resolve_path("/", str(self._directory.absolute()))
         self._reported_root = Path(self.real_root) if resolves_root else self._directory
+        self.named_file = None if self._directory == root else self._reported_root / root.name
         self._own_directory = own_directory and os.path.realpath(own_directory)
         self._exclusions, self.matcher = exclusions, PathMatcher(self._directory, exclusions, parents)
         self._directories = {key: path for item in exclusions for key, path in item.directories.items()}
@@ -132,7 +135,7 @@ class Walker:
         """
         root = Entry(self._reported_root, self.real_root, self.real_root, is_directory=True)
         self._match_entry(root, self._root_steps, uses_current_root=False)
-        if not self._root.is_dir():
+        if self.named_file:
             yield from [root] if root.matches else []
             if not root.problem and (visits_all_routes or root.real_path not in visited):
                 yield from self._list_children(root, [(False, self._root.name, self._root.is_symlink())], visited)
@@ -152,8 +155,7 @@ class Walker:
             visited.add(key)
             record_access(directory.real_path)
             try:
-                with os.scandir(directory.real_path) as items:
-                    children = sorted((_is_directory(item), item.name, item.is_symlink()) for item in items)
+                children = sorted(storage.list_directory(directory.real_path))
             except OSError as error:
                 yield dataclasses.replace(directory, problem=describe_access_error(str(directory.path), error))
                 continue
@@ -224,7 +226,7 @@ class Walker:
         if parent.earlier_path and entry.real_path == _join_path(parent.real_path, name):  # Links can form a cycle.
             entry.earlier_path = f"{parent.earlier_path}/{name}"
         for step in dict.fromkeys([*steps, entry.real_path]):
-            identity = identities.compute_identity(step, status := os.lstat(step))
+            identity = identities.compute_identity(step, status := storage.get_status(step))
             if step == entry.real_path:
                 entry.status, entry.identity = status, identity
             hashes = [identity, identities.compute_path_identity(step)]
@@ -251,20 +253,12 @@ def _add_directory(directory: Entry, listed_directories: set[object]) -> bool:
 
 def _get_skip_reason(path: str) -> str | None:
     parent, _, name = path.rpartition("/")
-    if RETENTION_DIRECTORY.match(name) or (name.startswith(".") and Path(path).is_dir()):
+    if RETENTION_DIRECTORY.match(name) or (name.startswith(".") and storage.is_directory(path)):
         return f"{name!r} can hold deleted files or earlier versions"
     match = PAGE_DIRECTORY.fullmatch(name)
-    if match and any(Path(f"{parent}/{match[1]}{suffix}").exists() for suffix in (".htm", ".html")):
+    if match and any(storage.is_present(f"{parent}/{match[1]}{suffix}") for suffix in (".htm", ".html")):
         return f"{name!r} holds the frames, headers and images of a saved web page"
     return None
-
-
-def _is_directory(item: os.DirEntry[str]) -> bool:
-    record_access(item.path)
-    try:
-        return item.is_dir()
-    except OSError:
-        return False  # The cause is reported for the entry.
 
 
 def _join_path(directory: str, name: str) -> str:

@@ -4,10 +4,10 @@ Its known files are withheld by their text anyway. This also withholds those tha
 """
 
 import collections
-import os
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
+from sparsemerge.documents import storage
 from sparsemerge.documents.access_thread import record_access
 from sparsemerge.documents.exclusion_store import ExcludedText
 from sparsemerge.documents.exclusions import Exclusion
@@ -70,4 +70,4 @@ class MoveDetector:
 
 def _is_present(directory: Path) -> bool:
     record_access(str(directory))
-    return os.path.lexists(directory)
+    return storage.is_present(directory)

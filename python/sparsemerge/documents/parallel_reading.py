@@ -3,7 +3,6 @@
 import collections
 import contextlib
 import dataclasses
-import functools
 import itertools
 import logging
 import multiprocessing
@@ -17,8 +16,11 @@ from typing import Any, TypeVar
 
 from tqdm import tqdm
 
-from sparsemerge.documents.contracts import Contract, is_json_lines, read_file
+from sparsemerge.documents import storage
+from sparsemerge.documents.containers import check_member
+from sparsemerge.documents.contracts import Contract, has_records, list_members, read_file
 from sparsemerge.documents.extraction import Problem
+from sparsemerge.documents.sources import MemberFilter, Source
 from sparsemerge.process_pool import count_cores, initialize_process
 
 logger = logging.getLogger(__name__)
@@ -26,6 +28,8 @@ logger = logging.getLogger(__name__)
 # These limit the results that wait for an earlier file.
 FILES_PER_PROCESS, MAXIMUM_BUFFERED_BYTES = 32, 256 << 20
 FILE_TIMEOUT_SECONDS, REPLY_TIMEOUT_SECONDS, POLL_INTERVAL_SECONDS = 600, 60, 1
+# Each member of a larger archive is a job of its own.
+MAXIMUM_JOB_ARCHIVE_BYTES = 1 << 20
 
 Result = TypeVar("Result")
 Files = Iterator[tuple[Path, Iterable[Result | Problem]]]
@@ -35,19 +39,19 @@ Files = Iterator[tuple[Path, Iterable[Result | Problem]]]
 class _Job:
     """`result` is the pickled list of the file's results."""
 
-    path: Path
+    source: Source
     result: bytes | None = None
     elapsed_seconds: float = 0
     has_crashed: bool = False
 
     def set_failure(self, detail: str) -> None:
-        self.result = pickle.dumps([Problem(str(self.path), "unreadable", detail, is_temporary=True)])
+        self.result = pickle.dumps([self.source.create_problem("unreadable", detail, is_temporary=True)])
 
 
 class _Reader:
     """A forked process that reads one file at a time. It has its own pipes, so its death blocks no other process."""
 
-    def __init__(self, read: Callable[[Path], Iterable[Any]]) -> None:
+    def __init__(self, read: Callable[[Source], Iterable[Any]]) -> None:
         requests, self.requests = multiprocessing.Pipe(duplex=False)
         self.results, results = multiprocessing.Pipe(duplex=False)
 
@@ -81,7 +85,7 @@ class _Reader:
 class _ReaderPool:
     """Forks readers on demand, and replaces those that crash or exceed FILE_TIMEOUT_SECONDS."""
 
-    def __init__(self, read: Callable[[Path], Iterable[Any]]) -> None:
+    def __init__(self, read: Callable[[Source], Iterable[Any]]) -> None:
         self._read = read
         self._idle_readers: list[_Reader] = []
         self.running_jobs: dict[_Reader, _Job] = {}
@@ -92,7 +96,7 @@ class _ReaderPool:
         reader = self._idle_readers.pop() if self._idle_readers else _Reader(self._read)
         self.running_jobs[reader] = job
         with contextlib.suppress(BrokenPipeError):  # collect_results detects the exit.
-            reader.requests.send(job.path)
+            reader.requests.send(job.source)
 
     def collect_results(self, timeout_seconds: float) -> int:
         """Updates the jobs that end within `timeout_seconds`, and returns the size of their results in bytes."""
@@ -105,6 +109,7 @@ class _ReaderPool:
             if reader.results in ready:
                 try:
                     job.result = reader.receive_result()
+                    job.source = dataclasses.replace(job.source, content=b"")
                     self._idle_readers.append(reader)
                 except (EOFError, OSError):
                     reader.kill_process()
@@ -125,27 +130,35 @@ class _ReaderPool:
             reader.kill_process()
 
 
-def read_files(items: Iterable[Path | Problem], convert: Callable[[Contract], Result]) -> Files[Result]:
+def read_files(
+    items: Iterable[Path | Source | Problem],
+    convert: Callable[[Contract], Result],
+    filter_member: MemberFilter = check_member,
+) -> Files[Result]:
     """Yields each path with its problems and converted contracts. A crash or timeout of its parser is a Problem."""
     process_count, iterator, buffered_bytes = count_cores(), iter(items), 0
     pending = collections.deque[_Job | Path | Problem]()
-    with contextlib.closing(_ReaderPool(functools.partial(_convert_file, convert=convert))) as pool:
+
+    def convert_source(source: Source) -> Iterator[Result | Problem]:
+        return (item if isinstance(item, Problem) else convert(item) for item in read_file(source, filter_member))
+
+    with contextlib.closing(_ReaderPool(convert_source)) as pool:
         while True:
             first = pending[0] if pending else None
             is_waiting = isinstance(first, _Job) and first.result is None
             if isinstance(first, _Job) and is_waiting and first.has_crashed:
                 if not pool.running_jobs:  # Another file may have exhausted the memory.
-                    logger.warning("a parser crashed; reading %r again, alone", str(first.path))
+                    logger.warning("a parser crashed; reading %r again, alone", first.source.location)
                     pool.start_job(first)
             elif buffered_bytes < MAXIMUM_BUFFERED_BYTES:
                 free_count = min(
                     process_count - len(pool.running_jobs), FILES_PER_PROCESS * process_count - len(pending)
                 )
                 for item in itertools.islice(iterator, free_count):
-                    if isinstance(item, Problem) or is_json_lines(item):
+                    if isinstance(item, Problem) or (isinstance(item, Path) and _is_streamed(item)):
                         pending.append(item)
                     else:
-                        pending.append(job := _Job(item))
+                        pending.append(job := _Job(Source(item) if isinstance(item, Path) else item))
                         pool.start_job(job)
             if not pending:
                 return
@@ -153,15 +166,22 @@ def read_files(items: Iterable[Path | Problem], convert: Callable[[Contract], Re
             match pending[0]:
                 case Problem() as problem:
                     yield Path(problem.location), [problem]
-                case Path() as path:  # A JSON Lines file may exceed the memory, so this process streams it.
-                    yield path, tqdm(_convert_file(path, convert), unit=" records", disable=None, leave=False, delay=1)
-                case _Job(path, bytes(result)):
+                case Path() as path if has_records(path):
+                    yield path, tqdm(convert_source(Source(path)), unit=" records", disable=None, leave=False, delay=1)
+                case Path() as path:
+                    members = read_files(list_members(Source(path), filter_member), convert, filter_member)
+                    yield path, itertools.chain.from_iterable(results for _, results in members)
+                case _Job(source, bytes(result)):
                     buffered_bytes -= len(result)
-                    yield path, pickle.loads(result)
+                    yield source.path, pickle.loads(result)
                 case _:
                     continue
             pending.popleft()
 
 
-def _convert_file(path: Path, convert: Callable[[Contract], Result]) -> Iterator[Result | Problem]:
-    return (item if isinstance(item, Problem) else convert(item) for item in read_file(path))
+def _is_streamed(path: Path) -> bool:
+    """Reports whether the results of the file may exceed the memory, or its time FILE_TIMEOUT_SECONDS."""
+    with contextlib.suppress(OSError):
+        if path.suffix.lower() == ".zip":
+            return storage.get_target_status(path).st_size > MAXIMUM_JOB_ARCHIVE_BYTES
+    return has_records(path)

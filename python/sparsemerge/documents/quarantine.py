@@ -1,4 +1,4 @@
-"""Keeps a file with doubts out of training until its content is approved, and stores the approvals."""
+"""Keeps a doubtful file out of training until its content is approved, and stores the approvals."""
 
 import hashlib
 import json
@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, NamedTuple
 import filelock
 
 from sparsemerge.documents.extraction import Extraction, Problem
+from sparsemerge.documents.storage import format_location
 from sparsemerge.durable import replace_file
 from sparsemerge.errors import SparsemergeError
 
@@ -20,7 +21,7 @@ FILE_NAME, FORMAT_VERSION = "approvals.json", 1
 
 
 class Approval(NamedTuple):
-    """`key` alone decides. The absolute `path` and the `reasons` select it for revocation if its file is absent."""
+    """`key` alone decides. The `path`, stored as an absolute one, and the `reasons` select it for revocation."""
 
     key: str
     path: str
@@ -36,16 +37,20 @@ def compute_approval_key(content: bytes, extraction: Extraction) -> str:
 
 
 def check_quarantine(contract: "Contract", approved_keys: frozenset[str]) -> Problem | None:
-    """Returns the Problem that replaces `contract` if it has doubts and is not approved."""
-    if not contract.doubts or contract.approval_key in approved_keys:
-        return None
-    return Problem(contract.identifier, "quarantined", f"it may have hidden text ({', '.join(contract.reasons)})")
+    """Returns the Problem that replaces `contract` if it lacks an approval."""
+    for approval in contract.approvals:
+        if approval.key not in approved_keys:
+            cause = "it needs an approval" if approval == contract.file_approval else "it may have hidden text"
+            return Problem(approval.path, "quarantined", f"{cause} ({', '.join(approval.reasons)})")
+    return None
 
 
 def describe_quarantine(file_count: int, data_paths: Iterable[Path], member_directory: Path) -> str:
     """Returns a sentence with the command that lists the quarantined files."""
     flags = [f"--directory={member_directory}"] * (member_directory / "member.toml").exists()
-    command = shlex.join(["sparsemerge-review", "list", *(f"--data={path}" for path in data_paths), *flags])
+    command = shlex.join(
+        ["sparsemerge-review", "list", *(f"--data={format_location(path)}" for path in data_paths), *flags]
+    )
     return f"{file_count} quarantined files need approval; review them with `{command}` and any --exclude flags"
 
 

@@ -6,23 +6,25 @@ import itertools
 import logging
 import os
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
 from tqdm import tqdm
 
-from sparsemerge.documents import exclusion_store, identities
+from sparsemerge.documents import exclusion_store, identities, storage
 from sparsemerge.documents.access_thread import call_in_access_thread
-from sparsemerge.documents.contracts import Contract, is_json_lines, read_file
+from sparsemerge.documents.containers import CONTAINER_REASONS, check_member
+from sparsemerge.documents.contracts import RECORD_SUFFIXES, Contract, has_records, is_container, read_file
 from sparsemerge.documents.exclusion_store import EXCLUSIONS_FILE_NAME, LIFTED_PREFIX, ExcludedText
 from sparsemerge.documents.exclusions import Exclusion
-from sparsemerge.documents.extraction import Problem
+from sparsemerge.documents.extraction import Fields, Problem
 from sparsemerge.documents.fingerprints import Fingerprints, compute_fingerprints, load_key
 from sparsemerge.documents.listing import Entry, Roots, Walker, list_roots, select_files
 from sparsemerge.documents.moved_directories import MoveDetector
-from sparsemerge.documents.parallel_reading import read_files
+from sparsemerge.documents.parallel_reading import Files, read_files
 from sparsemerge.documents.quarantine import check_quarantine, load_approved_keys
+from sparsemerge.documents.sources import Source
 from sparsemerge.documents.text_matcher import TextMatcher
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.redaction import is_redaction_line, load_redactor
@@ -44,11 +46,19 @@ class Candidate:
     fingerprints: Fingerprints
     exclusion_problem: Problem | None
     quarantine_problem: Problem | None
+    is_file_quarantined: bool  # Then the other contracts of its file need not be read.
+
+    @property
+    def problem(self) -> Problem | None:
+        """The one to report."""
+        return (
+            self.quarantine_problem if self.is_file_quarantined else self.exclusion_problem or self.quarantine_problem
+        )
 
 
 @dataclasses.dataclass(frozen=True)
 class UnreadFile:
-    """A file whose `version` lacks fingerprints: of all text for `covers`, or without those of matching records."""
+    """A file whose `version` lacks fingerprints: of all text for `covers`, or else of matching records and members."""
 
     path: Path
     version: int
@@ -83,6 +93,11 @@ class Selection:
         texts = exclusion_store.load_texts(self._directory, self.exclusions, self.key)
         return {(text.exclusion, int(text.fingerprints[0])): text for text in texts}
 
+    @functools.cached_property
+    def named_files(self) -> set[Path]:
+        """The roots that are files. A table or a container among them needs no approval."""
+        return {walker.named_file for walker in self._walkers if walker.named_file}
+
     def iterate_unread_files(
         self, listed_directories: set[object] | None = None, detector: MoveDetector | None = None
     ) -> Iterator[UnreadFile | None]:
@@ -90,7 +105,7 @@ class Selection:
 
         Walker.walk_entries describes `listed_directories`.
         """
-        visited, followers = set[object](), [exclusion for exclusion in self.exclusions if not exclusion.is_skip]
+        visited = set[object]()
         for walker in self._walkers if self.exclusions else ():
             for entry in walker.walk_entries(True, visited, listed_directories):
                 self._record_entry(walker, entry)
@@ -99,7 +114,7 @@ class Selection:
                 yield None
                 if entry.status and not (entry.is_directory or entry.problem):
                     purpose = "text" if entry.covers else "records"
-                    exclusions = entry.covers or (followers if is_json_lines(entry.path) else ())
+                    exclusions = entry.covers or (self.exclusions if _has_fields(entry.path) else ())
                     for path in dict.fromkeys([entry.route, entry.real_path] if entry.covers else [entry.route]):
                         version = exclusions and identities.compute_version(path, entry.status, purpose)
                         if version and any(version not in exclusion.identities for exclusion in exclusions):
@@ -127,7 +142,7 @@ class Selection:
         detector, has_moves = MoveDetector(self.exclusions, self._texts.values()), False
         files = call_in_access_thread(lambda: list(filter(None, self.iterate_unread_files(None, detector))))
         candidates = call_in_access_thread(detector.list_candidates)
-        results = read_files((entry.path for entry, _ in candidates), self.create_candidate)
+        results = self.read_candidates((entry.path for entry, _ in candidates), lambda candidate: candidate)
         for (entry, texts), (_, items) in zip(candidates, results, strict=True):
             matcher = TextMatcher(texts)
             for item in items:
@@ -143,22 +158,25 @@ class Selection:
         files = list({(file.version, file.covers): file for file in files}.values())
         known_texts, new_texts = self._texts, list[ExcludedText]()
         self._save_exclusions(new_texts)
-        save_time, results = time.monotonic(), read_files((file.path for file in files), lambda contract: contract)
+        filter_member = functools.partial(self._filter_covered_member, {file.path for file in files if file.covers})
+        results = read_files((file.path for file in files), lambda contract: contract, filter_member)
+        save_time = time.monotonic()
         for file, (path, items) in zip(files, _report_progress(results, "excluded files", len(files)), strict=True):
-            covers, problem_kinds = {item for item in self.exclusions if item.pattern in file.covers}, set[str]()
+            covers, is_complete = {item for item in self.exclusions if item.pattern in file.covers}, True
             for item in items:
+                exclusions = covers | {match for match in self._match_fields(item.fields) if not match.is_skip}
                 if isinstance(item, Problem):
-                    problem_kinds.update([item.kind] if item.location == str(path) else [])
-                    self._unread_problems += [item] if covers and item.kind in KINDS_WITHOUT_TEXT else []
-                elif exclusions := covers or self._match_contract(item):
+                    is_complete &= not item.is_temporary
+                    self._unread_problems += [item] if exclusions and item.kind in KINDS_WITHOUT_TEXT else []
+                elif exclusions:
                     fingerprints = compute_fingerprints(item.training_record, self.key)
                     group_key = identities.compute_hash(item.group) if item.group else int(fingerprints[0])
                     for exclusion in exclusions:
                         if (text_key := (exclusion, int(fingerprints[0]))) not in known_texts:
                             known_texts[text_key] = ExcludedText(exclusion, str(path), group_key, False, fingerprints)
                             new_texts.append(known_texts[text_key])
-            for exclusion in () if "unreadable" in problem_kinds else covers or self.exclusions:
-                exclusion.identities.update([] if exclusion.is_skip else [file.version])
+            for exclusion in covers or self.exclusions if is_complete else ():
+                exclusion.identities.add(file.version)
             if time.monotonic() - save_time > SAVE_INTERVAL_SECONDS or file is files[-1]:
                 self._save_exclusions(new_texts)
                 save_time, new_texts = time.monotonic(), []
@@ -171,7 +189,7 @@ class Selection:
         if errors := [*self._errors.values(), *([self._describe_unmatched(unmatched) + location] if unmatched else [])]:
             raise SparsemergeError("; ".join(errors))
         texts = (text for text in self._texts.values() if text.exclusion not in self._matched)
-        for exclusion in {text.exclusion for text in texts if not is_json_lines(Path(text.location))}:
+        for exclusion in {text.exclusion for text in texts if not _has_fields(Path(text.location))}:
             logger.warning("%s no longer matches a path; if its directory has moved, exclude the new path", exclusion)
 
     def check_new_patterns(self) -> None:
@@ -181,13 +199,13 @@ class Selection:
             files = itertools.takewhile(
                 lambda _: len(self._matched) < len(self.exclusions), self.iterate_unread_files()
             )
-            return [file.path for file in files if file and is_json_lines(file.path)]
+            return [file.path for file in files if file and _has_fields(file.path)]
 
-        for item in itertools.chain.from_iterable(map(read_file, call_in_access_thread(list_record_files))):
+        read_fields = functools.partial(read_file, filter_member=functools.partial(self._filter_covered_member, ()))
+        for item in itertools.chain.from_iterable(map(read_fields, call_in_access_thread(list_record_files))):
             if len(self._matched) == len(self.exclusions):
                 return
-            if not isinstance(item, Problem):
-                self._match_contract(item)
+            self._match_fields(item.fields)
         if unmatched := set(self.exclusions) - self._matched:
             raise SparsemergeError(self._describe_unmatched(unmatched))
 
@@ -195,14 +213,27 @@ class Selection:
         """Follows record_covered_files. Is listing.list_files with the exclusions."""
         return _report_progress(select_files(self._walkers), "contracts", None)
 
-    def create_candidate(self, contract: Contract) -> Candidate:
-        """Can run in another process."""
-        problem = None
-        if exclusions := self._match_contract(contract):
-            problem = Problem(contract.identifier, "excluded", f'its "contract" matches {min(map(str, exclusions))}')
-        fingerprints = compute_fingerprints(contract.training_record, self.key)
-        redacted = self.redactor.redact_contract(contract)
-        return Candidate(redacted, fingerprints, problem, check_quarantine(contract, self.approved_keys))
+    def read_candidates(self, items: Iterable[Path | Problem], convert: Callable[[Candidate], Item]) -> Files[Item]:
+        """Is read_files for the result of list_files. `convert` can run in another process."""
+        named_paths = set(map(str, self.named_files))
+
+        def create_candidate(contract: Contract) -> Item:
+            problem, approval = None, contract.file_approval
+            if exclusions := self._match_fields(contract.fields):
+                problem = Problem(contract.identifier, "excluded", f"a field matches {min(map(str, exclusions))}")
+            approval = None if approval and approval.path in named_paths else approval
+            contract = dataclasses.replace(contract, file_approval=approval, fields=())
+            return convert(
+                Candidate(
+                    self.redactor.redact_contract(contract),
+                    compute_fingerprints(contract.training_record, self.key),
+                    problem,
+                    check_quarantine(contract, self.approved_keys),
+                    approval is not None and approval.key not in self.approved_keys,
+                )
+            )
+
+        return read_files(items, create_candidate, self._filter_member)
 
     def create_matcher(self) -> TextMatcher:
         """Has the texts that compare_new_texts has ever returned."""
@@ -222,8 +253,20 @@ class Selection:
         self._save_exclusions(texts)
         return TextMatcher(texts)
 
-    def _match_contract(self, contract: Contract) -> set[Exclusion]:
-        exclusions = self._walkers[0].matcher.match_contract(contract.group) if contract.group else set()
+    def _filter_member(self, member: Source) -> Problem | None:
+        if not (matches := self._match_fields(member.fields)):
+            return check_member(member)
+        exclusion = min(matches, key=lambda item: (not item.is_skip, str(item)))
+        return member.create_problem("skipped" if exclusion.is_skip else "excluded", f"it matches {exclusion}")
+
+    def _filter_covered_member(self, covered_paths: Container[Path], member: Source) -> Problem | None:
+        """Passes the members that are covered, and those that may have covered ones."""
+        matches = self._match_fields(member.fields)
+        is_needed = matches or member.path in covered_paths or member.has_suffix(*RECORD_SUFFIXES, *CONTAINER_REASONS)
+        return None if is_needed and not any(item.is_skip for item in matches) else member.create_problem("skipped", "")
+
+    def _match_fields(self, fields: Fields) -> set[Exclusion]:
+        exclusions = self._walkers[0].matcher.match_fields(fields)
         self._record_matches(self._walkers[0], exclusions)
         return exclusions
 
@@ -259,8 +302,12 @@ class Selection:
             exclusion_store.save_exclusions(self._directory, self.exclusions, texts, self.key)
 
     def _describe_unmatched(self, exclusions: Iterable[Exclusion]) -> str:
-        patterns, roots = ", ".join(sorted(map(str, exclusions))), ", ".join(map(str, self._roots))
+        patterns, roots = ", ".join(sorted(map(str, exclusions))), ", ".join(map(storage.format_location, self._roots))
         return f"{patterns} matches nothing below {roots}; mount the share, or correct or remove the pattern"
+
+
+def _has_fields(path: Path) -> bool:
+    return has_records(path) or is_container(path)
 
 
 def _describe_character_class(exclusion: Exclusion, path: Path) -> str:

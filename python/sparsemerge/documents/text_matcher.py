@@ -8,6 +8,7 @@ from sparsemerge.documents.exclusion_store import ExcludedText
 from sparsemerge.documents.fingerprints import Fingerprints
 from sparsemerge.documents.identities import compute_hash
 from sparsemerge.documents.overlap import OverlapIndex
+from sparsemerge.documents.storage import format_location
 
 
 class TextMatcher:
@@ -35,4 +36,4 @@ class TextMatcher:
         if not (self.groups and (overlaps := self.index.find_overlaps(fingerprints))):
             return None
         text = self.groups[overlaps[0]][0]
-        return f"it has text of {text.location!r}, which {text.exclusion} covers"
+        return f"it has text of {format_location(text.location)!r}, which {text.exclusion} covers"

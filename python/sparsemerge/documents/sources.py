@@ -1,0 +1,74 @@
+"""What a reader reads: a file below --data, or a member of a container."""
+
+import dataclasses
+import io
+from collections.abc import Callable
+from pathlib import Path
+from typing import IO
+
+from sparsemerge.documents import storage
+from sparsemerge.documents.extraction import Fields, Problem, describe_access_error
+from sparsemerge.documents.quarantine import Approval
+from sparsemerge.documents.renderers import RendererError
+from sparsemerge.errors import SparsemergeError
+
+# Limits one document, one record or one member of a container, each of which is held in memory.
+MAXIMUM_CONTRACT_BYTES = 256 << 20
+
+
+@dataclasses.dataclass(frozen=True)
+class Source:
+    """The file at `path`, or the member that has one of `member_names` in each container from that file on.
+
+    Attributes:
+        content: Of a member.
+        fields: What exclusions match in a member: its path, and the headers of the emails that contain it.
+        approval: The one that the file at `path` needs.
+        expansion_limit: The number of bytes to which a member that is a container may expand.
+    """
+
+    path: Path
+    member_names: tuple[str, ...] = ()
+    content: bytes = b""
+    fields: Fields = ()
+    approval: Approval | None = None
+    expansion_limit: int = 0
+
+    @property
+    def location(self) -> str:
+        """The path, continued into the containers."""
+        return "/".join([str(self.path), *self.member_names])
+
+    def has_suffix(self, *suffixes: str) -> bool:
+        """Ignores the letter case of its name."""
+        return self.location.lower().endswith(suffixes)
+
+    def get_size(self) -> int:
+        """Returns bytes."""
+        return len(self.content) if self.member_names else storage.get_target_status(self.path).st_size
+
+    def open_content(self) -> IO[bytes]:
+        """Returns a seekable file."""
+        return io.BytesIO(self.content) if self.member_names else storage.open_file(self.path)
+
+    def create_problem(self, kind: str, detail: str, is_temporary: bool = False) -> Problem:
+        """Returns a Problem of the whole source."""
+        return Problem(self.location, kind, detail, is_temporary, self.fields)
+
+    def describe_error(self, error: Exception) -> Problem:
+        """Returns the Problem for an exception of a reader."""
+        if isinstance(error, UnicodeDecodeError):
+            return self.create_problem(
+                "unreadable", f"byte {error.start} is not {error.encoding}; save the file as UTF-8"
+            )
+        if isinstance(error, OSError) and error.errno and not self.member_names:
+            return describe_access_error(self.location, error)
+        is_temporary = isinstance(error, RendererError | SparsemergeError | MemoryError | PermissionError)
+        is_temporary |= type(error).__module__.startswith(("botocore", "aiohttp"))
+        return self.create_problem(
+            "unreadable", f"{type(error).__name__}: {' '.join(str(error).split())}", is_temporary
+        )
+
+
+# Returns the Problem of a member that is not to be read. It precedes the extraction, so there is no `content`.
+MemberFilter = Callable[[Source], Problem | None]

@@ -1,0 +1,165 @@
+"""Accesses local files, and the objects of S3 as if they were files below /s3:, so that one walk handles both.
+
+The status of an object comes from the last listing of its root, because a request for each would be far slower.
+"""
+
+import collections
+import errno
+import hashlib
+import logging
+import os
+import re
+import stat
+import threading
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import IO, Any, NamedTuple
+
+from sparsemerge.documents.access_thread import record_access
+from sparsemerge.errors import SparsemergeError
+
+logger = logging.getLogger(__name__)
+
+URL_PREFIX, PATH_PREFIX = "s3://", "/s3:/"
+RETRY_INTERVAL_SECONDS = 5
+BLOCK_BYTES = 8 << 20
+# A prefix has no change time. This one always counts as recent.
+FUTURE_NANOSECONDS = 2**63 - 1
+
+AnyPath = str | bytes | Path
+
+
+class _Listing(NamedTuple):
+    """`objects` maps a path to its size and a hash of its version. `children` has whether each name is a directory."""
+
+    objects: dict[str, tuple[int, int]]
+    children: dict[str, set[tuple[bool, str]]]
+
+
+_listings: dict[str, _Listing] = {}  # By root.
+_listing_mutex = threading.Lock()  # No listing replaces a later one.
+
+
+def parse_location(text: str) -> Path:
+    """Returns the path for a local path or an s3:// URL."""
+    return Path(re.sub(f"^{URL_PREFIX}", PATH_PREFIX, text))
+
+
+def format_location(path: str | Path) -> str:
+    """Is the inverse of parse_location."""
+    return re.sub(f"^{PATH_PREFIX}", URL_PREFIX, str(path))
+
+
+def is_remote(path: AnyPath) -> bool:
+    """Reports whether `path` stands for an s3:// URL."""
+    return f"{os.fsdecode(path)}/".startswith(PATH_PREFIX)
+
+
+def update_listings(roots: Iterable[Path], is_forced: bool = True) -> None:
+    """Lists the remote ones of `roots`. A root that was listed before is awaited, as a mount that hangs would be."""
+    for root in map(str, filter(is_remote, roots)):
+        record_access(None)
+        with _listing_mutex:
+            has_failed = False
+            while is_forced or root not in _listings:
+                try:
+                    _listings[root] = _list_objects(root)
+                    break
+                except Exception as error:  # botocore's errors are no OSError.
+                    if root not in _listings:
+                        raise SparsemergeError(f"cannot list {format_location(root)}: {error}") from error
+                    if not has_failed:
+                        logger.warning("cannot list %s: %s", format_location(root), error)
+                        record_access(format_location(root))
+                    has_failed = True
+                    time.sleep(RETRY_INTERVAL_SECONDS)
+
+
+def get_status(path: AnyPath) -> os.stat_result:
+    """Is os.lstat."""
+    if not is_remote(path):
+        return os.lstat(path)
+    name, listings = os.fsdecode(path), list(_listings.values())
+    if item := next((listing.objects[name] for listing in listings if name in listing.objects), None):
+        mode, (size, version) = stat.S_IFREG, item
+    elif any(name in listing.children for listing in listings):
+        mode, size, version = stat.S_IFDIR, 0, FUTURE_NANOSECONDS
+    else:
+        raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), format_location(name))
+    times = {"st_mtime_ns": version, "st_ctime_ns": version}
+    return os.stat_result((mode, _compute_hash(name), 0, 1, 0, 0, size, 0, 0, 0), times)
+
+
+def get_target_status(path: AnyPath) -> os.stat_result:
+    """Is os.stat."""
+    return get_status(path) if is_remote(path) else os.stat(path)  # noqa: PTH116
+
+
+def is_present(path: AnyPath) -> bool:
+    """Is os.path.exists."""
+    return bool(_get_mode(path))
+
+
+def is_directory(path: AnyPath) -> bool:
+    """Is os.path.isdir."""
+    return stat.S_ISDIR(_get_mode(path))
+
+
+def list_directory(path: str) -> Iterator[tuple[bool, str, bool]]:
+    """Yields for each entry whether it leads to a directory, its name, and whether it is a link."""
+    if is_remote(path):
+        children = set[tuple[bool, str]]().union(*(listing.children.get(path, ()) for listing in _listings.values()))
+        yield from ((*child, False) for child in children)
+        return
+    with os.scandir(path) as items:
+        for item in items:
+            record_access(item.path)
+            yield is_directory(item.path) if item.is_symlink() else item.is_dir(), item.name, item.is_symlink()
+
+
+def open_file(path: Path) -> IO[bytes]:
+    """Returns a seekable file. For an object, it fails if that is replaced while it is read."""
+    if not is_remote(path):
+        return path.open("rb")
+    file: IO[bytes] = _get_file_system().open(format_location(path), "rb", block_size=BLOCK_BYTES)
+    return file
+
+
+def _get_mode(path: AnyPath) -> int:
+    try:
+        return get_target_status(path).st_mode
+    except OSError:
+        return 0
+
+
+def _get_file_system() -> Any:
+    """fsspec keeps one for each process. It has the credentials and the endpoint that AWS's own tools would use."""
+    try:
+        import s3fs
+    except ModuleNotFoundError:
+        raise SparsemergeError('s3:// needs s3fs; run `pip install "sparsemerge[s3]"`') from None
+    return s3fs.S3FileSystem(use_listings_cache=False)
+
+
+def _list_objects(root: str) -> _Listing:
+    listing, invalid_keys = _Listing({}, collections.defaultdict(set)), []
+    for key, item in _get_file_system().find(format_location(root), detail=True).items():
+        if key.endswith("/") or item["type"] != "file":  # The console creates an object for each directory.
+            continue
+        if not {"", ".", ".."}.isdisjoint(key.split("/")):
+            invalid_keys.append(key)
+            continue
+        path, is_parent = PATH_PREFIX + key, False
+        listing.objects[path] = item["size"], _compute_hash(f"{item.get('ETag')} {item.get('LastModified')}")
+        while path.startswith(PATH_PREFIX):
+            path, _, name = path.rpartition("/")
+            listing.children[path].add((is_parent, name))
+            is_parent = True
+    if invalid_keys and root not in _listings:
+        logger.warning("%d objects, such as %r, are skipped: a key has //, . or ..", len(invalid_keys), invalid_keys[0])
+    return listing
+
+
+def _compute_hash(text: str) -> int:
+    return int.from_bytes(hashlib.blake2b(text.encode(), digest_size=7).digest())

@@ -1,0 +1,114 @@
+"""Objects of S3 are read, excluded, reviewed and withdrawn as files are."""
+
+import json
+import logging
+from pathlib import Path
+
+import pytest
+import s3fs
+from s3_server import start_s3_server
+from scan_arguments import create_arguments
+from test_blocked_mount import is_held, wait_until
+from test_containers import create_archive
+from test_corpus import list_texts
+from test_excluded_text import PROBLEMS_PATH, SECRET, write_text
+from test_exclusions import PUBLIC, enter_directory, scan_texts
+from test_tables import format_parquet, run_review
+
+from sparsemerge.agent.update_hold import UpdateHold
+from sparsemerge.commands import corpus_monitor
+from sparsemerge.commands.scan import run_scan
+from sparsemerge.documents import access_thread, storage
+from sparsemerge.errors import ContractWithdrawnError, SparsemergeError
+
+__all__ = ["enter_directory"]
+
+URL = "s3://bucket/contracts"
+ROOT = storage.parse_location(URL)
+
+
+@pytest.fixture(name="server", autouse=True)
+def start_server(tmp_path, monkeypatch):
+    with start_s3_server(tmp_path) as server:
+        for name, value in server.environment.items():
+            monkeypatch.setenv(name, value)
+        monkeypatch.setattr(storage, "_listings", {})
+        s3fs.S3FileSystem.clear_instance_cache()
+        server.objects |= {
+            "contracts/Leases/": b"",
+            "contracts/Leases/Müller 1.txt": b"Rent",
+            "contracts/b.txt": b"Term",
+        }
+        server.objects |= {"contracts/.old/a.txt": b"deleted", "contracts-other/a.txt": b"other"}
+        yield server
+        s3fs.S3FileSystem.clear_instance_cache()
+
+
+def test_objects_are_read_with_local_files_and_without_excluded_text(server, capfd):
+    server.objects |= {"contracts/Litigation/a.txt": SECRET.encode(), "contracts/copy.md": SECRET[100:].encode()}
+    write_text("data/copy.txt", SECRET)
+    run_scan(create_arguments(data=[ROOT], print_text=True, exclude=[f"{URL}/Litigation"]))
+    assert list(map(json.loads, capfd.readouterr().out.splitlines())) == [
+        {"path": f"{URL}/b.txt", "text": "Term"},
+        {"path": f"{URL}/Leases/Müller 1.txt", "text": "Rent"},
+    ]
+    assert scan_texts("Litigation", data=[ROOT, "data"]) == PUBLIC | {"Rent", "Term"}
+    assert f"'{URL}/copy.md' is excluded: it has text of '{URL}/Litigation/a.txt'" in PROBLEMS_PATH.read_text()
+    server.denied_keys |= server.objects.keys()  # An unchanged object is not fetched again.
+    assert scan_texts(data=[ROOT, "data"]) == PUBLIC | {"Rent", "Term"}
+
+
+def test_table_and_archive_are_read_once_they_are_named_or_approved(server):
+    server.objects["contracts/a.parquet"] = format_parquet([{"text": "Fee"}])
+    server.objects["contracts/a.zip"] = create_archive({"a.txt": "Notice"})
+    assert scan_texts(data=ROOT / "a.parquet") == {"Fee"}
+    assert scan_texts(data=ROOT) == {"Rent", "Term"}
+    run_review("approve", f"{URL}/a.*", f"--data={URL}")
+    assert scan_texts(data=ROOT) == {"Rent", "Term", "Fee", "Notice"}
+
+
+def test_denied_access_and_missing_prefix_are_named(server):
+    with pytest.raises(SparsemergeError, match=f"{URL}/absent does not exist"):
+        scan_texts(data=ROOT / "absent")
+    server.denied_keys.add("contracts/b.txt")
+    assert scan_texts(data=ROOT) == {"Rent"}
+    with pytest.raises(SparsemergeError, match=f"excluded paths cannot be read.*{URL}/b.txt"):
+        scan_texts("b.txt", data=ROOT)
+    server.is_denied = True
+    with pytest.raises(SparsemergeError, match=f"cannot list {URL}/Leases: .*Denied"):
+        scan_texts(data=ROOT / "Leases")
+
+
+@pytest.mark.parametrize("change", ["deletion", "replacement", "exclusion"])
+def test_running_trainer_withdraws_an_object(server, change):
+    server.objects["contracts/Litigation/a.txt"] = b"Claim"
+    arguments = create_arguments(data=[ROOT], exclude=["Litigation"])
+    with corpus_monitor.monitor_corpus(arguments, UpdateHold(Path("member")), None) as monitor:
+        monitor.check_contracts()
+        if change == "deletion":
+            del server.objects["contracts/b.txt"]
+        else:
+            server.objects |= (
+                {"contracts/b.txt": b"Rent"} if change == "replacement" else {"contracts/Litigation/b.txt": b"Term"}
+            )
+        with pytest.raises(ContractWithdrawnError):
+            monitor.check_contracts()
+        assert list_texts(monitor._corpus) == {"Rent"}
+
+
+def test_outage_holds_the_updates_and_withdraws_nothing(server, monkeypatch, caplog):
+    caplog.set_level(logging.WARNING)
+    monkeypatch.setattr(storage, "RETRY_INTERVAL_SECONDS", 0.05)
+    monkeypatch.setattr(access_thread, "POLL_INTERVAL_SECONDS", 0.02)
+    monkeypatch.setattr(corpus_monitor, "MINIMUM_REMOTE_PAUSE_SECONDS", 0.05)
+    with corpus_monitor.monitor_corpus(create_arguments(data=[ROOT]), UpdateHold(Path("member")), None) as monitor:
+        Path("member/discard-residual").unlink()
+        server.is_denied = True
+        try:
+            wait_until(lambda: f"waiting for {URL}" in caplog.text)
+            assert is_held()
+        finally:
+            server.is_denied = False
+        wait_until(lambda: not is_held())
+        monitor.check_contracts()
+    assert not Path("member/discard-residual").exists()
