@@ -61,7 +61,7 @@ test-python: setup
 test-lowest: export UV_NATIVE_TLS := 1
 test-lowest: setup
 	$(VENV)/bin/uv venv --quiet --clear --python $(VENV)/bin/python bin/lowest
-	$(VENV)/bin/uv pip install --quiet --python bin/lowest --resolution lowest-direct --editable ".[pseudonyms,quantization]"
+	$(VENV)/bin/uv pip install --quiet --python bin/lowest --resolution lowest-direct --editable ".[parquet,pseudonyms,quantization,s3]"
 	$(VENV)/bin/uv pip install --quiet --python bin/lowest cryptography pytest pytest-xdist python-docx
 	bin/lowest/bin/pytest --numprocesses=$(TEST_PARALLELISM) \
 		$(addprefix --ignore=python/tests/test_,installation.py simulation.py sweep.py status_page.py)

@@ -250,17 +250,6 @@ def test_long_series_of_drafts_does_not_pass_for_a_form(step):
     assert scan_texts("Litigation") == PUBLIC
 
 
-def test_pattern_that_no_longer_matches_a_path_is_reported_at_each_scan(caplog):
-    write_text("data/Active/Acme/a.txt", SECRET)
-    Path("data/records.jsonl").write_text('{"text": "withheld", "contract": "Initech"}')
-    assert scan_texts("Active/Acme", "Initech") == scan_texts() == PUBLIC
-    assert "no longer matches" not in caplog.text
-    shutil.copytree("data/Active", "data/Closed")
-    shutil.rmtree("data/Active")
-    assert scan_texts() == scan_texts() == PUBLIC
-    assert caplog.text.count("no longer matches") == caplog.text.count("'Active/Acme' no longer matches a path") == 2
-
-
 def test_skip_applies_to_paths_alone_and_to_later_starts():
     shutil.copytree("data/Sales", "data/Backup")
     write_files("data/Backup/old.txt")

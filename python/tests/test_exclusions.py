@@ -216,10 +216,10 @@ def test_brackets_are_literal_and_case_is_folded():
 
 
 def test_character_class_of_an_earlier_release_stops_the_scan():
-    write_files("data/2019/a.txt", "data/Acme [old]/a.txt", "data/201[89] notes.txt")
+    write_files("data/2019/a.txt", "data/Acme [old]/a.txt")
     EXCLUSIONS_PATH.write_text("201[89]*\nAcme [old]\n")
     for _ in range(2):
-        with pytest.raises(SparsemergeError, match=r"^--exclude '201\[89]\*' excluded \S+/2019 before[^;]*;[^;]*$"):
+        with pytest.raises(SparsemergeError, match=r"^--exclude '201\[89]\*' matches nothing.*only \* and \? are wild"):
             scan_texts()
     EXCLUSIONS_PATH.write_text("lifted: 201[89]*\n201?*\nAcme [old]\n")
     assert scan_texts() == PUBLIC

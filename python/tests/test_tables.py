@@ -16,6 +16,7 @@ from test_exclusions import PUBLIC, enter_directory, scan_texts
 
 from sparsemerge.commands import review
 from sparsemerge.commands.scan import open_corpus
+from sparsemerge.documents import tables
 from sparsemerge.documents.contracts import Contract, read_file
 from sparsemerge.errors import SparsemergeError
 
@@ -68,11 +69,13 @@ def run_review(*flags):
         ("appended.csv", (format_csv(RECORDS[:1]) + "\ufeff" + format_csv(RECORDS[1:])).encode()),
         ("powershell.json", json.dumps(RECORDS, ensure_ascii=False).encode("utf-16")),
         ("notepad.json", json.dumps(RECORDS).encode("utf-8-sig")),
+        ("pandas.json", json.dumps([record | {"fee": float("nan"), "id": 10**30} for record in RECORDS])),
         ("datasets.json", FORMATTERS[".jsonl"](RECORDS)),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )
-def test_every_table_gives_the_same_contracts(name, content):
+def test_every_table_gives_the_same_contracts(name, content, monkeypatch):
+    monkeypatch.setattr(tables, "JSON_BLOCK_LENGTH", 7)
     items = read_items(name, content)
     assert [item.text for item in items] == TEXTS
     assert [dict(item.fields)["client"] for item in items] == ["Müller", "Bolt"]
@@ -101,6 +104,7 @@ def test_table_can_hold_prompts_and_conversations(suffix):
         ("unquoted.csv", "text,client\nRent, due,Acme\nFirst line\nRent,Bolt\n", ["unreadable", "unreadable", "Rent"]),
         ("truncated.csv", 'client,text\nBolt,Rent\nAcme,"The', ["Rent", "unreadable"]),
         ("truncated.json", '[{"text": "Rent"}, {"text": "The', ["Rent", "unreadable"]),
+        ("sparse.json", '[{"id": 1}, {"id": 2, "text": "Rent"}]', ["unreadable", "Rent"]),
         ("truncated.parquet", format_parquet(RECORDS)[:-20], ["unreadable"]),
     ],
     ids=lambda value: value if isinstance(value, str) and "." in value else "",

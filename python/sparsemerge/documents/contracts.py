@@ -31,7 +31,6 @@ RECORD_SUFFIXES = JSON_LINES_SUFFIXES + TABLE_SUFFIXES
 # Exclusions match all other fields.
 TRAINED_FIELDS = {"text", "prompt", "completion", "instruction", "input", "output", "history", *CONVERSATION_COLUMNS}
 SYMBOL_BULLET = "\uf0b7"  # Some writers omit its font.
-RECORD_FORMS = 'a record with "text", with "prompt" and "completion", or with "messages"'
 OFFICE_SUFFIXES = [".docx", ".docm", ".dotx", ".dotm", ".doc", ".dot", ".odt", ".ott", ".rtf", ".wpd"]
 EXTRACTORS: dict[str, Callable[[bytes, Path | None], Extraction]] = {
     ".txt": lambda content, _: extract_decoded_text(content, Extraction),
@@ -240,7 +239,7 @@ def _encode_record(record: Any) -> tuple[str, str]:
                 f"{part}\n\n" for part in (record.get("system"), *history, instruction, record.get("input")) if part
             )
             return _encode_record({"prompt": prompt, "completion": completion})
-    raise ValueError(f"expected {RECORD_FORMS}")
+    raise ValueError('it has neither "text", nor "messages", nor both "prompt" and "completion"')
 
 
 def _parse_system_prompt(record: dict[str, Any]) -> list[dict[str, Any]]:

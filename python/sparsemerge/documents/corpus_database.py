@@ -59,7 +59,7 @@ CREATE TABLE evaluation_contracts (digest INTEGER UNIQUE, objective TEXT, group_
 CREATE TABLE dropped_passages (objective TEXT, key INTEGER, PRIMARY KEY (objective, key)) WITHOUT ROWID;
 CREATE TABLE former_contracts (digest INTEGER PRIMARY KEY, content BLOB);
 INSERT INTO former_contracts SELECT digest, NULL FROM absent_contracts WHERE NOT is_held_out;
-DROP TABLE absent_contracts;
+DROP TABLE absent_contracts; DROP TABLE grouping;
 DROP TABLE IF EXISTS removed_sketches;
 DROP VIEW passages;
 ALTER TABLE samples RENAME TO old_samples;

@@ -43,9 +43,8 @@ def assign_units(database: CorpusDatabase) -> None:
     checksum = database.query_number("SELECT sum(digest >> ?) FROM contracts", CHECKSUM_SHIFT)
     # Contracts that return after an interrupted scan restore the checksum, but have no unit.
     is_grouped = not database.query_number("SELECT count(*) FROM contracts WHERE unit IS NULL")
-    if is_grouped and checksum == database.query_number("SELECT max(checksum) FROM grouping"):
+    if database.replace_setting("grouping", str(checksum)) == str(checksum) and is_grouped:
         return
-    execute("REPLACE INTO grouping (rowid, checksum) VALUES (1, ?)", [checksum])
     execute("UPDATE contracts SET unit = group_key")
     query = "UPDATE contracts SET unit = ? WHERE objective = ? AND group_key = ?"
     for (objective,) in execute("SELECT DISTINCT objective FROM contracts").fetchall():

@@ -33,8 +33,7 @@ SCHEMA_STATEMENTS = (
     """CREATE TABLE patterns (
         pattern BLOB PRIMARY KEY, lift_count INTEGER DEFAULT 0, is_lifted INTEGER DEFAULT 0, roots TEXT DEFAULT '[]',
         forms TEXT DEFAULT '[]', identities BLOB DEFAULT x'', directories TEXT DEFAULT '[]',
-        may_have_character_class INTEGER DEFAULT 0, migration_time INTEGER DEFAULT 0,
-        generation INTEGER DEFAULT (random()), key_digest TEXT)""",
+        migration_time INTEGER DEFAULT 0, generation INTEGER DEFAULT (random()), key_digest TEXT)""",
     """CREATE TABLE texts (
         generation INTEGER, digest INTEGER, location BLOB, group_key INTEGER, is_compared INTEGER, fingerprints BLOB,
         UNIQUE (generation, digest))""",
@@ -129,8 +128,8 @@ def save_exclusions(
     """Adds to what is stored about those of `exclusions` that are in the text file, in one durable transaction."""
     if not _parse_lines(directory)[0]:
         return
-    query = """UPDATE patterns SET roots = ?, forms = ?, identities = ?, directories = ?, may_have_character_class = ?,
-        key_digest = ? WHERE generation = ?"""
+    query = """UPDATE patterns SET roots = ?, forms = ?, identities = ?, directories = ?, key_digest = ?
+        WHERE generation = ?"""
     with _open_database(directory, is_writable=True) as database:
         _insert_lines(database, directory)
         generations = {}
@@ -140,8 +139,9 @@ def save_exclusions(
                 roots, forms = (json.dumps(sorted(values)) for values in (item.roots | stored.roots, item.forms))
                 identities = numpy.fromiter(item.identities | stored.identities, "<i8").tobytes()
                 directories = json.dumps(list((item.directories | stored.directories).items()))
-                values = [directories, item.may_have_character_class, compute_key_digest(key), item.generation]
-                database.execute(query, [roots, forms, identities, *values])
+                database.execute(
+                    query, [roots, forms, identities, directories, compute_key_digest(key), item.generation]
+                )
         for text in texts:
             if text.exclusion in generations:
                 row = [generations[text.exclusion], int(text.fingerprints[0]), os.fsencode(text.location)]
@@ -150,7 +150,7 @@ def save_exclusions(
 
 
 def _select_exclusion(database: sqlite3.Connection, pattern: str) -> Exclusion | None:
-    query = """SELECT roots, forms, identities, directories, may_have_character_class, migration_time, generation
+    query = """SELECT roots, forms, identities, directories, migration_time, generation
         FROM patterns WHERE pattern = ? AND NOT is_lifted"""
     if not (row := database.execute(query, [os.fsencode(pattern)]).fetchone()):
         return None
@@ -247,12 +247,9 @@ def _migrate_database(database: sqlite3.Connection, directory: Path) -> None:
         database.execute(statement)
     if not format_version:
         _insert_lines(database, directory)
-        database.execute("UPDATE patterns SET may_have_character_class = 1")
         return
-    columns = "pattern, lift_count, is_lifted, roots, forms, may_have_character_class"
-    query = (
-        f"INSERT INTO patterns ({columns}, identities, migration_time) VALUES (?, ?, ?, ?, ?, ?, ?, {time.time_ns()})"
-    )
+    columns = "pattern, lift_count, is_lifted, roots, forms"
+    query = f"INSERT INTO patterns ({columns}, identities, migration_time) VALUES (?, ?, ?, ?, ?, ?, {time.time_ns()})"
     for row in database.execute(f"SELECT {columns}, identities, traits, name_traits FROM exclusions").fetchall():
         database.execute(query, [*row[:-3], b"".join(row[-3:])])
     for table in ("exclusions", "selected_files"):

@@ -28,7 +28,6 @@ class Exclusion:
         forms: Its spellings relative to --data at its first match, which may depend on the working directory.
         identities: The hashes of documents.identities for all that it has covered.
         directories: The path, by identity, of each directory through which it has matched. It applies after a move.
-        may_have_character_class: It may have been stored by a release before 0.5.0, in which [ began a class.
         migration_time: When it was migrated from release 0.5.0, in nanoseconds, or 0.
         generation: Differs after it was lifted or lost, and for each scan if it is not stored.
     """
@@ -38,7 +37,6 @@ class Exclusion:
     forms: set[str] = dataclasses.field(default_factory=set)
     identities: set[int] = dataclasses.field(default_factory=set)
     directories: dict[int, str] = dataclasses.field(default_factory=dict)
-    may_have_character_class: bool = False
     migration_time: int = 0
     generation: int = dataclasses.field(default_factory=lambda: secrets.randbits(63))
 
@@ -79,11 +77,6 @@ class PathMatcher:
         self._any_expression = _compile_forms(all_forms)
         prefixes = {form[: match.end()] for form in all_forms for match in re.finditer("[/*?]", form)}
         self._prefix_expressions = [_compile_forms([prefix]) for prefix in prefixes]
-        self._class_expressions = {
-            exclusion: compile_patterns([*forms, *(f"*/{form}" for form in forms)])
-            for exclusion, forms in self.forms.items()
-            if exclusion.may_have_character_class and "[" in exclusion.pattern
-        }
 
     def match_path(self, path: str, uses_current_root: bool = True) -> set[Exclusion]:
         """Returns the exclusions that match the end of `path`, from a component below one of their roots on."""
@@ -121,11 +114,6 @@ class PathMatcher:
             exclusion: _compile_forms(re.sub(" *= *", "=", form, count=1) + end for form in forms for end in ("", "/*"))
             for exclusion, forms in self.forms.items()
         }
-
-    def match_character_classes(self, path: str) -> list[Exclusion]:
-        """Returns the exclusions that may have matched `path` before 0.5.0, because [ began a class."""
-        texts = self._list_texts(path, ()) if self._class_expressions else ()
-        return [item for item, expression in self._class_expressions.items() if any(map(expression.match, texts))]
 
     def list_partial_matches(self, directory: str) -> tuple[bool, ...]:
         """Returns equal values for two paths of one directory only if the same entries match below both."""

@@ -175,7 +175,7 @@ def _get_characters(text_page: pypdfium2.PdfTextPage) -> str:
 def _is_image_without_ocr(page: pypdfium2.PdfPage, objects: PageObjects, text: str) -> bool:
     if text.strip() and raw.FPDF_TEXTRENDERMODE_INVISIBLE in objects.render_modes:
         return False  # That mode marks the result of OCR.
-    boxes = objects.read_boxes(objects.kinds == raw.FPDF_PAGEOBJ_IMAGE)
+    boxes = objects.boxes[objects.kinds == raw.FPDF_PAGEOBJ_IMAGE]
     return (boxes[:, 2:] - boxes[:, :2]).prod(axis=1).sum() > (
         math.prod(page.get_size()) / 2 if text.strip() else MAXIMUM_ICON_AREA
     )

@@ -183,12 +183,6 @@ class PageObjects:
         addresses = call_for_each(raw.FPDFText_GetTextObject, *text.create_arguments(text.glyph_indices))
         return numpy.array([indices.get(address, -1) for address in addresses])
 
-    def read_boxes(self, mask: ndarray) -> ndarray:
-        """Returns `boxes[mask]`, if possible without reading the others."""
-        if self.is_in_form[mask].any():
-            return self.boxes[mask]
-        return read_for_each(raw.FPDFPageObj_GetBounds, "f4", 4, self.select_handles(mask))
-
     def select_clipped(self) -> ndarray:
         """Reports which objects outside forms extend beyond a clipping path, or have one that is no rectangle."""
         clips = create_handles(call_for_each(raw.FPDFPageObj_GetClipPath, self.handles))

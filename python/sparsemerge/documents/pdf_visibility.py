@@ -96,7 +96,7 @@ def select_invisible_glyphs(
 def _select_covers(objects: PageObjects) -> ndarray:
     """Reports which objects paint an area."""
     is_cover = ~objects.is_text
-    handles, boxes = objects.select_handles(is_cover), objects.read_boxes(is_cover)
+    handles, boxes = objects.select_handles(is_cover), objects.boxes[is_cover]
     is_filled, is_stroked = read_for_each(raw.FPDFPath_GetDrawMode, "i4", 2, handles).T != 0
     scales = abs(read_for_each(raw.FPDFPageObj_GetMatrix, "f4", 6, handles)[:, :4]).max(axis=1)
     is_thick = scales * read_for_each(raw.FPDFPageObj_GetStrokeWidth, "f4", 1, handles)[:, 0] >= MINIMUM_COVER_SIZE

@@ -77,7 +77,7 @@ class Selection:
         self.exclusions = exclusion_store.load_exclusions(directory, [*itertools.filterfalse(is_redaction_line, lines)])
         self.key = load_key(directory, is_writable=not is_review)
         self.redactor, self.approved_keys = load_redactor(lines), load_approved_keys(directory)
-        self._matched, self._errors = set[Exclusion](), dict[Exclusion, str]()
+        self._matched = set[Exclusion]()
         self._unread_problems: list[Problem] = []  # Of covered files and directories.
 
     @functools.cached_property
@@ -182,15 +182,12 @@ class Selection:
                 save_time, new_texts = time.monotonic(), []
 
     def check_patterns(self) -> None:
-        """Follows record_covered_files. Raises SparsemergeError if a pattern has never matched, or is ambiguous."""
-        unmatched = [item for item in self.exclusions if not item.roots and item not in self._errors]
-        path = self._directory / EXCLUSIONS_FILE_NAME
-        location = f": in the command line, and in {path} by putting `{LIFTED_PREFIX}` before the old line"
-        if errors := [*self._errors.values(), *([self._describe_unmatched(unmatched) + location] if unmatched else [])]:
-            raise SparsemergeError("; ".join(errors))
-        texts = (text for text in self._texts.values() if text.exclusion not in self._matched)
-        for exclusion in {text.exclusion for text in texts if not _has_fields(Path(text.location))}:
-            logger.warning("%s no longer matches a path; if its directory has moved, exclude the new path", exclusion)
+        """Follows record_covered_files. Raises SparsemergeError if a pattern has never matched."""
+        if unmatched := [exclusion for exclusion in self.exclusions if not exclusion.roots]:
+            raise SparsemergeError(
+                f"{self._describe_unmatched(unmatched)}: in the command line, and in "
+                f"{self._directory / EXCLUSIONS_FILE_NAME} by putting `{LIFTED_PREFIX}` before the old line"
+            )
 
     def check_new_patterns(self) -> None:
         """Raises SparsemergeError unless each pattern matches a path or a record. It reads as little as it can."""
@@ -279,8 +276,6 @@ class Selection:
         self._record_matches(walker, entry.matches)
         if entry.covers and entry.problem and entry.problem.kind == "unreadable":
             self._unread_problems.append(entry.problem)
-        for exclusion in () if entry.covers or entry.problem else walker.matcher.match_character_classes(entry.route):
-            self._errors.setdefault(exclusion, _describe_character_class(exclusion, entry.path))
         for exclusion in entry.covers if entry.status else ():
             exclusion.identities.add(entry.identity)
             if not entry.is_retained:  # Each snapshot has new paths.
@@ -303,18 +298,11 @@ class Selection:
 
     def _describe_unmatched(self, exclusions: Iterable[Exclusion]) -> str:
         patterns, roots = ", ".join(sorted(map(str, exclusions))), ", ".join(map(storage.format_location, self._roots))
-        return f"{patterns} matches nothing below {roots}; mount the share, or correct or remove the pattern"
+        return f"{patterns} matches nothing below {roots} (only * and ? are wildcards); mount the share, or correct it"
 
 
 def _has_fields(path: Path) -> bool:
     return has_records(path) or is_container(path)
-
-
-def _describe_character_class(exclusion: Exclusion, path: Path) -> str:
-    return (
-        f"{exclusion} excluded {path} before release 0.5.0, in which brackets became ordinary characters; add patterns "
-        f"without brackets for all that it must exclude, and change its line to `{LIFTED_PREFIX} {exclusion.pattern}`"
-    )
 
 
 def _report_progress(items: Iterable[Item], description: str, count: int | None) -> Iterator[Item]:

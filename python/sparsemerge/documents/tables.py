@@ -8,11 +8,8 @@ import itertools
 import json
 import lzma
 import re
-import types
 from collections.abc import Callable, Iterable, Iterator
 from typing import IO, Any
-
-import ijson
 
 from sparsemerge.documents.decoding import detect_encoding
 from sparsemerge.documents.extraction import Fields, Problem
@@ -24,8 +21,10 @@ JSON_LINES_SUFFIXES = (".jsonl", ".ndjson", ".jsonl.gz", ".jsonl.xz")
 TABLE_SUFFIXES = (".json", ".csv", ".tsv", ".parquet")
 ENCODING_PREFIX_BYTES = 128 << 10
 CSV_DELIMITERS = ",;\t|"
-# A spreadsheet can have a title above its header.
+# One of this many first rows must name the columns. A spreadsheet can have a title, and JSON can omit a field.
 MAXIMUM_TITLE_ROWS = 10
+JSON_BLOCK_LENGTH = 1 << 20
+ARRAY_SYNTAX = re.compile(r"[\s,\[\]\N{BYTE ORDER MARK}]*")
 PARQUET_BATCH_ROWS = 64
 TEXT_COLUMN = re.compile(r"([\w .-]*[ _.-]|contract|document|full|)(text|content|body)")
 CONVERSATION_COLUMNS = {"messages", "conversations", "conversation"}
@@ -80,13 +79,13 @@ def _create_renamer(names: Iterable[str]) -> Callable[[str], str] | None:
 
 
 def _rename_columns(source: Source, rows: Iterator[Row]) -> Iterator[Row | Problem]:
-    """The first row decides. An empty cell is no field."""
-    rename = None
-    for number, fields in rows:
-        rename = rename or _create_renamer(() if isinstance(fields, str) else (name for name, _ in fields))
-        if not rename:
-            yield source.create_problem("unsupported", EXPECTED_COLUMNS)
-            return
+    """An empty cell is no field."""
+    first_rows = list(itertools.islice(rows, MAXIMUM_TITLE_ROWS))
+    renamers = (_create_renamer(name for name, _ in fields) for _, fields in first_rows if not isinstance(fields, str))
+    if not (rename := next(filter(None, renamers), None)):
+        yield from [source.create_problem("unsupported", EXPECTED_COLUMNS)] if first_rows else []
+        return
+    for number, fields in itertools.chain(first_rows, rows):
         if isinstance(fields, str):
             yield number, fields
         elif fields := tuple((rename(name), value) for name, value in fields if value not in (None, "")):
@@ -114,8 +113,21 @@ def _read_json_lines(file: IO[str]) -> Iterator[Row]:
 
 
 def _read_json_array(file: IO[str]) -> Iterator[Row]:
-    recoder = types.SimpleNamespace(read=lambda size: file.read(size).encode(errors="surrogateescape"))
-    return enumerate(map(_list_fields, ijson.items(recoder, "item", use_float=True)), start=1)
+    """Decodes one element at a time. Unlike the streaming parsers, `json` accepts the NaN that Python writes."""
+    decoder, buffer, position, number = json.JSONDecoder(), "", 0, 1
+    while True:
+        position = next(ARRAY_SYNTAX.finditer(buffer, position)).end()
+        try:
+            value, position = decoder.raw_decode(buffer, position)
+        except json.JSONDecodeError as error:
+            buffer, position = buffer[position:], 0
+            if len(buffer) > MAXIMUM_CONTRACT_BYTES or not (block := file.read(max(JSON_BLOCK_LENGTH, len(buffer)))):
+                yield from [(number, f"it is not JSON ({error.msg}), so the rest is not read")] if buffer else []
+                return
+            buffer += block
+        else:
+            yield number, _list_fields(value)
+            number += 1
 
 
 def _read_csv(file: IO[str], prefix: str) -> Iterator[Row]:
@@ -136,14 +148,14 @@ def _read_csv(file: IO[str], prefix: str) -> Iterator[Row]:
     rows = itertools.islice(enumerate(_parse_csv(file, delimiter, is_strict=True), start=1), -negated_index, None)
     number, header = next(rows)
     yield number, tuple((name, "") for name in header)
-    for number, row in rows:
-        if row == header or not any(map(str.strip, row)):
-            continue
-        # In a misaligned row, an exclusion could miss its field.
-        if len(row) < len(header) or any(row[len(header) :]):
-            yield number, f"it has {len(row)} cells, but the header has {len(header)}; put its text in double quotes"
-        else:
-            yield number, tuple(zip(header, row, strict=False))
+    try:
+        for number, row in rows:
+            if len(row) >= len(header) and not any(row[len(header) :]):
+                yield from [(number, tuple(zip(header, row, strict=False)))] if row != header else []
+            elif any(map(str.strip, row)):  # In a misaligned row, an exclusion could miss its field.
+                yield number, f"it has {len(row)} cells, but the header has {len(header)}; put its text in quotes"
+    except csv.Error as error:
+        yield number + 1, f"it is not CSV ({error}), so the rest is not read"
 
 
 def _parse_csv(file: IO[str], delimiter: str, is_strict: bool = False) -> Iterator[list[str]]:
