@@ -5,7 +5,6 @@ import logging
 from pathlib import Path
 
 import pytest
-import s3fs
 from s3_server import start_s3_server
 from scan_arguments import create_arguments
 from test_blocked_mount import is_held, wait_until
@@ -33,7 +32,7 @@ def start_server(tmp_path, monkeypatch):
         for name, value in server.environment.items():
             monkeypatch.setenv(name, value)
         monkeypatch.setattr(storage, "_listings", {})
-        s3fs.S3FileSystem.clear_instance_cache()
+        storage._create_file_system.cache_clear()
         server.objects |= {
             "contracts/Leases/": b"",
             "contracts/Leases/Müller 1.txt": b"Rent",
@@ -41,7 +40,7 @@ def start_server(tmp_path, monkeypatch):
         }
         server.objects |= {"contracts/.old/a.txt": b"deleted", "contracts-other/a.txt": b"other"}
         yield server
-        s3fs.S3FileSystem.clear_instance_cache()
+        storage._create_file_system.cache_clear()
 
 
 def test_objects_are_read_with_local_files_and_without_excluded_text(server, capfd):

@@ -4,7 +4,8 @@ import json
 
 import pytest
 
-from sparsemerge.documents.contracts import ENCODING_PREFIX_BYTES, read_file
+from sparsemerge.documents.contracts import read_file
+from sparsemerge.documents.tables import ENCODING_PREFIX_BYTES
 
 FRENCH = "Le fournisseur s\N{RIGHT SINGLE QUOTATION MARK}engage à livrer dans un délai de trente jours."
 POLISH = "Wykonawca zobowiązuje się świadczyć usługi zgodnie z umową."

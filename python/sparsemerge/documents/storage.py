@@ -5,6 +5,7 @@ The status of an object comes from the last listing of its root, because a reque
 
 import collections
 import errno
+import functools
 import hashlib
 import logging
 import os
@@ -122,7 +123,7 @@ def open_file(path: Path) -> IO[bytes]:
     """Returns a seekable file. For an object, it fails if that is replaced while it is read."""
     if not is_remote(path):
         return path.open("rb")
-    file: IO[bytes] = _get_file_system().open(format_location(path), "rb", block_size=BLOCK_BYTES)
+    file: IO[bytes] = _create_file_system(os.getpid()).open(format_location(path), "rb", block_size=BLOCK_BYTES)
     return file
 
 
@@ -133,18 +134,22 @@ def _get_mode(path: AnyPath) -> int:
         return 0
 
 
-def _get_file_system() -> Any:
-    """fsspec keeps one for each process. It has the credentials and the endpoint that AWS's own tools would use."""
+@functools.cache
+def _create_file_system(process_id: int) -> Any:
+    """It has the credentials and the endpoint that AWS's own tools would use.
+
+    A forked reader needs its own. It must also keep its parent's, whose finalizer would close shared connections.
+    """
     try:
         import s3fs
     except ModuleNotFoundError:
         raise SparsemergeError('s3:// needs s3fs; run `pip install "sparsemerge[s3]"`') from None
-    return s3fs.S3FileSystem(use_listings_cache=False)
+    return s3fs.S3FileSystem(use_listings_cache=False, skip_instance_cache=True)
 
 
 def _list_objects(root: str) -> _Listing:
     listing, invalid_keys = _Listing({}, collections.defaultdict(set)), []
-    for key, item in _get_file_system().find(format_location(root), detail=True).items():
+    for key, item in _create_file_system(os.getpid()).find(format_location(root), detail=True).items():
         if key.endswith("/") or item["type"] != "file":  # The console creates an object for each directory.
             continue
         if not {"", ".", ".."}.isdisjoint(key.split("/")):
