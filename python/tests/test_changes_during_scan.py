@@ -128,3 +128,18 @@ def test_file_whose_share_is_unmounted_during_its_read_is_read_by_the_next_scan(
         scan_texts("Litigation")
     Path("unmounted").rename("data/Share")
     assert scan_texts() == PUBLIC | {"data/Share/b.txt"}
+
+
+def test_excluded_file_whose_share_is_unmounted_before_its_read_is_fingerprinted_by_the_next_scan(monkeypatch):
+    def unmount_and_read(source, filter_member):
+        if source.path.parent.name == "Litigation":
+            source.path.parent.rename("unmounted")
+        return read_file(source, filter_member)
+
+    write_files(SECRET)
+    with monkeypatch.context() as patch:
+        patch.setattr(parallel_reading, "read_file", unmount_and_read)
+        scan_texts("Litigation")
+    Path("unmounted").rename("data/Litigation")
+    shutil.copy(SECRET, "data/copy.txt")
+    assert scan_texts() == PUBLIC

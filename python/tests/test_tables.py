@@ -163,6 +163,13 @@ def test_field_name_restricts_a_pattern_and_is_not_matched_without_an_equals_sig
         scan_texts("*opponent*")
 
 
+def test_pattern_covers_a_partition_of_a_data_set():
+    for name, text in {"client=Acme%20Inc": SECRET, "client=Bolt": "Rent"}.items():
+        Path("data", name).mkdir()
+        Path("data", name, "part-0.parquet").write_bytes(format_parquet([{"text": text}]))
+    assert scan_texts("Acme Inc", data=list(Path("data").rglob("*.parquet"))) == {"Rent"}
+
+
 def test_rows_without_a_contract_are_refused_for_privacy():
     Path("export.csv").write_text(format_csv())
     with (

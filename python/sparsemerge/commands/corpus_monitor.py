@@ -217,7 +217,7 @@ class CorpusMonitor:
             with problems_path.open("a", encoding="utf-8") as file:
                 file.writelines(f"{Problem(path, 'skipped', MISSING_FILE_DETAIL)}\n" for path in paths)
             message = "%d files are missing, such as %r (all are named in %s); they are read when they return"
-            logger.warning(message, len(paths), paths[0], problems_path)
+            logger.warning(message, len(paths), storage.format_location(paths[0]), problems_path)
         # A file that exists although a scan has not listed it must not cause one scan after another.
         unlisted_paths = set(filter(storage.is_present, self._missing_paths))
         self._missing_paths = set(self._corpus.iterate_missing_paths(self.file_keys)) - unlisted_paths

@@ -14,12 +14,12 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from sparsemerge.commands.entry_point import run_entry_point
-from sparsemerge.commands.scan import add_selection_arguments, iterate_included_contracts
+from sparsemerge.commands.scan import add_selection_arguments, iterate_candidates
 from sparsemerge.commands.train import add_directory_argument
-from sparsemerge.documents.contracts import Contract, is_container
+from sparsemerge.documents.contracts import Contract, has_records, is_container
 from sparsemerge.documents.corpus_database import FORMAT_VERSION
 from sparsemerge.documents.corpus_scan import get_signature
-from sparsemerge.documents.extraction import REASONS, Doubt
+from sparsemerge.documents.extraction import REASONS, Doubt, Problem
 from sparsemerge.documents.quarantine import (
     Approval,
     load_approvals,
@@ -173,10 +173,12 @@ def _iterate_contracts(
         return (select_path(path) or (is_container(path) and may_select_member)) and may_have_doubts(path)
 
     with _open_last_scan(arguments) as may_have_doubts:
-        for path, item in iterate_included_contracts(arguments, select_file):
-            if not isinstance(item, Contract):
+        for path, result in iterate_candidates(
+            arguments, select_file, lambda path, _: has_records(path) and not repeats_files
+        ):
+            if isinstance(result, Problem):
                 continue
-            contracts = [item]
+            contracts = [item := result.contract]
             if item.file_approval and (repeats_files or path != last_path):
                 key, location, (reason,) = item.file_approval
                 contracts.insert(

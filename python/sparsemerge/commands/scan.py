@@ -16,7 +16,7 @@ from typing import TypeVar
 
 import filelock
 
-from sparsemerge.documents.contracts import Contract, has_records
+from sparsemerge.documents.contracts import has_records
 from sparsemerge.documents.corpus import Corpus, FileKeys
 from sparsemerge.documents.exclusion_store import list_new_patterns, list_patterns, store_patterns
 from sparsemerge.documents.exclusions import SKIP_PREFIX
@@ -26,6 +26,7 @@ from sparsemerge.documents.listing import Roots, list_roots
 from sparsemerge.documents.quarantine import describe_quarantine
 from sparsemerge.documents.selection import Candidate, Selection
 from sparsemerge.documents.storage import format_location, parse_location
+from sparsemerge.documents.text_matcher import TextMatcher
 from sparsemerge.errors import NoDataError, SparsemergeError
 from sparsemerge.redaction import add_redaction_arguments, list_redaction_lines
 from sparsemerge.run_directory import create_run_directory, is_member_directory
@@ -206,57 +207,46 @@ def _read_unless_output(path: Path, results: Iterable[Result]) -> Iterator[Resul
         yield result
 
 
-def iterate_included_contracts(
-    arguments: argparse.Namespace, select_path: Callable[[Path], bool]
-) -> Iterator[tuple[Path, Contract | Problem]]:
-    """Yields the contracts that no exclusion withholds, before quarantine, of the files that pass `select_path`."""
-    for path, item in _iterate_candidates(arguments, select_path, reads_quarantined_files=True):
-        yield path, item if isinstance(item, Problem) else item.contract
-
-
-def _iterate_candidates(
-    arguments: argparse.Namespace, select_path: Callable[[Path], bool], reads_quarantined_files: bool = False
+def iterate_candidates(
+    arguments: argparse.Namespace,
+    select_path: Callable[[Path], bool] = lambda _: True,
+    is_final: Callable[[Path, Candidate], bool] = lambda _, candidate: candidate.is_file_quarantined,
 ) -> Iterator[tuple[Path, Candidate | Problem]]:
-    """Writes nothing, so it reads all files twice if an excluded text is new."""
+    """Yields what no exclusion withholds, before quarantine, of each file that passes `select_path`, until `is_final`.
+
+    It writes nothing, so it reads all files twice if an excluded text is new.
+    """
     selection = Selection(arguments.data, list_exclusions(arguments), arguments.directory, is_review=True)
     selection.record_covered_files()
     selection.check_patterns()
 
     def read_candidates(
-        items: Iterable[Path | Problem], is_complete: bool
+        items: Iterable[Path | Problem], matcher: TextMatcher, is_final: Callable[[Path, Candidate], bool]
     ) -> Iterator[tuple[Path, Candidate | Problem]]:
         for path, results in selection.read_candidates(items, lambda candidate: candidate):
             for item in _read_unless_output(path, results) if has_records(path) else results:
-                if isinstance(item, Candidate) and item.is_file_quarantined and item.problem and not is_complete:
-                    yield path, item.problem
+                if isinstance(item, Candidate) and (detail := matcher.describe_overlap(item.fingerprints)):
+                    item = item.exclusion_problem or Problem(item.contract.identifier, "excluded", detail)
+                yield path, (item := item if isinstance(item, Problem) else item.exclusion_problem or item)
+                if isinstance(item, Candidate) and is_final(path, item):
                     break
-                yield path, item if isinstance(item, Problem) else item.exclusion_problem or item
 
-    def iterate_distinct_fingerprints() -> Iterator[Fingerprints]:
+    def iterate_distinct_fingerprints(matcher: TextMatcher) -> Iterator[Fingerprints]:
         digests = set[int]()
-        for _, item in read_candidates(selection.list_files(), is_complete=False):
+        for _, item in read_candidates(selection.list_files(), matcher, lambda _, item: item.is_file_quarantined):
             if not (isinstance(item, Problem) or item.quarantine_problem or item.fingerprints[0] in digests):
                 digests.add(int(item.fingerprints[0]))
                 yield item.fingerprints
 
-    selection.compare_new_texts(
-        itertools.filterfalse(selection.create_matcher().describe_overlap, iterate_distinct_fingerprints())
-    )
-    matcher = selection.create_matcher()
-    for path, item in read_candidates(
-        (item for item in selection.list_files() if isinstance(item, Problem) or select_path(item)),
-        reads_quarantined_files,
-    ):
-        if isinstance(item, Candidate) and (detail := matcher.describe_overlap(item.fingerprints)):
-            yield path, Problem(item.contract.identifier, "excluded", detail)
-        else:
-            yield path, item
+    selection.compare_new_texts(iterate_distinct_fingerprints(selection.create_matcher()))
+    items = (item for item in selection.list_files() if isinstance(item, Problem) or select_path(item))
+    yield from read_candidates(items, selection.create_matcher(), is_final)
 
 
 def _print_contracts(arguments: argparse.Namespace) -> None:
     contract_count, problem_counts = 0, collections.Counter[str]()
     try:
-        for path, item in _iterate_candidates(arguments, lambda _: True):
+        for path, item in iterate_candidates(arguments):
             result = item if isinstance(item, Problem) else item.quarantine_problem or item.contract
             if isinstance(result, Problem):
                 logger.warning("%s", result)

@@ -148,7 +148,7 @@ class CorpusScan:
         for result in results:
             if isinstance(result, Problem):
                 self._add_problem(file_id, result)
-                is_retried |= result.is_temporary or (result.kind, result.location) == ("unreadable", str(path))
+                is_retried |= result.is_retried(path)
                 continue
             candidate, approved_keys = result.candidate, self._selection.approved_keys
             for key, _, _ in candidate.contract.approvals:

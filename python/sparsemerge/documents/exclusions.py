@@ -110,10 +110,11 @@ class PathMatcher:
 
     @functools.cached_property
     def _field_expressions(self) -> dict[Exclusion, re.Pattern[str]]:
-        return {
-            exclusion: _compile_forms(re.sub(" *= *", "=", form, count=1) + end for form in forms for end in ("", "/*"))
-            for exclusion, forms in self.forms.items()
-        }
+        expressions = {}
+        for exclusion, forms in self.forms.items():
+            forms = forms | {re.sub(" *= *", "=", form, count=1) for form in forms}
+            expressions[exclusion] = _compile_forms(form + end for form in forms for end in ("", "/*"))
+        return expressions
 
     def list_partial_matches(self, directory: str) -> tuple[bool, ...]:
         """Returns equal values for two paths of one directory only if the same entries match below both."""

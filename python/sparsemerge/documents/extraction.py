@@ -46,14 +46,18 @@ class Problem:
     is_temporary: bool = False
     fields: Fields = ()
 
+    def is_retried(self, path: Path) -> bool:
+        """Reports whether the next scan must read the file at `path` again. Its share may have been unmounted."""
+        return self.is_temporary or (self.kind, self.location) == ("unreadable", str(path))
+
     def __str__(self) -> str:
         return f"{format_location(self.location)!r} is {self.kind}: {self.detail}"
 
 
 def describe_access_error(location: str, error: OSError) -> Problem:
-    """A broken link and a file that was just deleted have no text, so their Problem is not temporary."""
-    is_absent = isinstance(error, FileNotFoundError | NotADirectoryError) or error.errno == errno.ELOOP
-    return Problem(location, "unreadable", str(error.strerror or error), is_temporary=not is_absent)
+    """A broken link, a file that was just deleted and an invalid offset in a file are not temporary."""
+    is_temporary = error.errno not in (errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.EINVAL)
+    return Problem(location, "unreadable", str(error.strerror or error), is_temporary)
 
 
 class Doubt(NamedTuple):

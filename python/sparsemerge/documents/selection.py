@@ -166,7 +166,7 @@ class Selection:
             for item in items:
                 exclusions = covers | {match for match in self._match_fields(item.fields) if not match.is_skip}
                 if isinstance(item, Problem):
-                    is_complete &= not item.is_temporary
+                    is_complete &= not item.is_retried(path)
                     self._unread_problems += [item] if exclusions and item.kind in KINDS_WITHOUT_TEXT else []
                 elif exclusions:
                     fingerprints = compute_fingerprints(item.training_record, self.key)

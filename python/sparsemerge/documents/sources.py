@@ -61,8 +61,8 @@ class Source:
             return self.create_problem(
                 "unreadable", f"byte {error.start} is not {error.encoding}; save the file as UTF-8"
             )
-        if isinstance(error, OSError) and error.errno and not self.member_names:
-            return describe_access_error(self.location, error)
+        if isinstance(error, OSError) and error.errno:
+            return dataclasses.replace(describe_access_error(self.location, error), fields=self.fields)
         is_temporary = isinstance(error, RendererError | SparsemergeError | MemoryError | PermissionError)
         is_temporary |= type(error).__module__.startswith(("botocore", "aiohttp"))
         return self.create_problem(

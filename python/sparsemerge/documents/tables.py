@@ -8,6 +8,7 @@ import itertools
 import json
 import lzma
 import re
+import urllib.parse
 from collections.abc import Callable, Iterable, Iterator
 from typing import IO, Any
 
@@ -168,8 +169,11 @@ def _read_parquet(source: Source) -> Iterator[Row]:
         import pyarrow.parquet
     except ModuleNotFoundError:
         raise SparsemergeError('Parquet needs pyarrow; run `pip install "sparsemerge[parquet]"`') from None
+    # A partitioned data set has some columns only in the names of its directories.
+    pairs = re.findall(r"([^/=]+)=([^/]*)/", source.location)
+    partitions = tuple((name, urllib.parse.unquote(value)) for name, value in pairs)
     with source.open_content() as file:
         # The scan forks, so it must start no threads.
         table = pyarrow.parquet.ParquetFile(file, buffer_size=1 << 20, pre_buffer=False)
         batches = table.iter_batches(PARQUET_BATCH_ROWS, use_threads=False)
-        yield from enumerate((tuple(row.items()) for batch in batches for row in batch.to_pylist()), start=1)
+        yield from enumerate(((*partitions, *row.items()) for batch in batches for row in batch.to_pylist()), start=1)
