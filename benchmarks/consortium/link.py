@@ -6,6 +6,7 @@ import socket
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from multiprocessing.sharedctypes import RawValue
 
 BYTES_PER_MEGABIT = 125_000
 # Connections take turns in packets of this transfer time, so that a download does not hold back a heartbeat.
@@ -17,14 +18,14 @@ UNSCALED_UPLOAD_BYTES, UNSCALED_DOWNLOAD_BYTES = 4096, 30_000
 
 
 class Link(ThreadingHTTPServer):
-    """Serves in the background. `mbit` may be changed at any time.
+    """Serves in the background. `mbit.value` may be changed at any time, also by a forked process.
 
     Each byte of a larger message counts `scale` times, as if the adapter were that many times larger.
     """
 
     def __init__(self, scale: float) -> None:
         super().__init__(("127.0.0.1", 0), _TunnelHandler)
-        self.mbit, self._scale = math.inf, scale
+        self.mbit, self._scale = RawValue("d", math.inf), scale
         self._lock, self._idle_time = threading.Lock(), 0.0
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -40,7 +41,7 @@ class Link(ThreadingHTTPServer):
             destination.shutdown(socket.SHUT_RDWR)
 
     def _send_message(self, message: bytes, destination: socket.socket, scale: float) -> None:
-        bytes_per_second = self.mbit * BYTES_PER_MEGABIT / scale
+        bytes_per_second = self.mbit.value * BYTES_PER_MEGABIT / scale
         packet_size = math.ceil(min(bytes_per_second * PACKET_SECONDS, len(message)))
         for start in range(0, len(message), packet_size):
             packet = message[start : start + packet_size]

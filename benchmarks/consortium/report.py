@@ -76,7 +76,7 @@ def summarize_member(log: ProcessLog, creation_time: float, opening_time: float,
     speeds = log.training_curves.Scalars("train/tokens_per_second")
     step_seconds = log.sum_increments("training_seconds") / log.sum_increments("step_count")
     conditions = log.select_events("member")[0]
-    # Under a limited share, the trainer's background threads prolong its steps. That time is not training.
+    # On a busy machine, steps can outlast their plan. That time is not training.
     planned_seconds = conditions["step_seconds"] / conditions["speed"] if conditions["step_seconds"] else step_seconds
     training_seconds = log.sum_increments("step_count") * min(step_seconds, planned_seconds)
     return {

@@ -1,6 +1,6 @@
 """Enrols members and runs their agents and trainers until the run finishes. Repeat the command after a power loss.
 
-Each member has three processes: its agent, its trainer, and a supervisor that limits its link and processor time.
+Each member has three processes: its agent, its trainer, and a supervisor that limits its link.
 """
 
 import argparse
@@ -17,7 +17,7 @@ from pathlib import Path
 
 from link import BYTES_PER_MEGABIT, Link
 from supervise import FORK_CONTEXT, append_event, supervise_function
-from trainer import PreloadedTrainer, StepTimer
+from trainer import PreloadedTrainer, Throttle
 
 from sparsemerge.agent.client import AgentClient, AgentUnavailableError
 from sparsemerge.durable import replace_file
@@ -43,7 +43,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument(
         "--step-seconds",
         type=float,
-        help="limit each trainer's whole processor time so that the fastest member's step takes this long "
+        help="limit each trainer's processor time so that the fastest member's step takes this long "
         "(default: the fastest member has one processor)",
     )
     return parser.parse_known_args()
@@ -94,21 +94,13 @@ def run_member(arguments: argparse.Namespace, trainer: PreloadedTrainer, index: 
     append_event(output_directory, "member", index=index, **conditions, **member)
     if not (directory / "tensorboard").exists():
         enrol_member(arguments, member["name"], directory, output_directory)
-    link, timer = Link(arguments.link_scale), StepTimer()
+    link = Link(arguments.link_scale)
     configure_proxy(directory, link)
-
     if read_record(directory)["step_count"]:  # A restarted member catches up at its link's speed.
-        link.mbit = link_mbit
-
-    def update_limits() -> float:
-        """Limits the link from the first step on, and returns the processor share of the next time slice."""
-        if not (cpu_seconds := timer.get_mean_seconds()):
-            return 1
-        link.mbit = link_mbit
-        return member["speed"] * cpu_seconds / (arguments.step_seconds or cpu_seconds)
-
+        link.mbit.value = link_mbit
+    throttle = Throttle(member["speed"], arguments.step_seconds, lambda: setattr(link.mbit, "value", link_mbit))
     flags = [f"--directory={directory}", f"--data={arguments.workload / member['name']}.jsonl.gz"]
-    run_trainer = functools.partial(trainer.run_entry_point, flags, timer, member["attack"])
+    run_trainer = functools.partial(trainer.run_entry_point, flags, throttle, member["attack"])
     # An agent that the trainer starts logs only warnings, and the report needs its transfer times.
     command = ["sparsemerge", "member", "agent", "--exit-with-stdin", "--log-format=json", "--directory", directory]
     with (
@@ -116,7 +108,7 @@ def run_member(arguments: argparse.Namespace, trainer: PreloadedTrainer, index: 
         subprocess.Popen(command, stdin=subprocess.PIPE, stderr=log) as agent,
     ):
         wait_for_agent(agent, directory)
-        sys.exit(supervise_function(run_trainer, output_directory, update_limits, lambda: read_record(directory)))
+        sys.exit(supervise_function(run_trainer, output_directory, lambda: read_record(directory)))
 
 
 def run_members(arguments: argparse.Namespace, trainer_flags: list[str]) -> bool:

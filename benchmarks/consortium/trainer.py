@@ -1,20 +1,19 @@
-"""Prepares `sparsemerge-train` to run in forked processes that share one model, time their steps, and may attack."""
+"""Prepares `sparsemerge-train` to run in forked processes that share one model, limit their speed, and may attack."""
 
 import dataclasses
 import itertools
 import json
 import os
+import signal
 import sys
 import time
-from collections.abc import Iterator
-from multiprocessing.sharedctypes import RawValue
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import numpy
 import torch
 from peft import PeftConfig
-from tqdm import tqdm
 
 from sparsemerge.agent.client import AgentClient, Task
 from sparsemerge.commands import train
@@ -33,6 +32,8 @@ from sparsemerge.training.settings import TrainerSettings
 WARM_UP_STEP_COUNT = 3
 # The least weight of the newest step in the moving average of the steps' processor time.
 NEWEST_STEP_WEIGHT = 0.25
+# Shorter slices of processor time would be spent mostly on refilling the caches.
+SLICE_SECONDS, LATEST_WAKE_UP_SECONDS = 0.007, 0.1
 
 
 class PreloadedTrainer:
@@ -42,7 +43,6 @@ class PreloadedTrainer:
         # Thread pools do not survive a fork.
         torch.set_num_threads(1)
         os.environ["TOKENIZERS_PARALLELISM"] = "false"
-        tqdm.monitor_interval = 0  # Every stop and continuation would wake its thread, at the member's expense.
         self._flags, self._has_small_share = flags, has_small_share
         options = ModelOptions.from_arguments(train.create_parser().parse_args(["--data=", *flags]))
         config = dataclasses.replace(PeftConfig.from_pretrained(adapter_directory), inference_mode=False)
@@ -58,15 +58,15 @@ class PreloadedTrainer:
         self._trainer.optimizer.state.clear()
         release_memory()
 
-    def run_entry_point(self, member_flags: list[str], timer: "StepTimer", attack: str | None) -> None:
+    def run_entry_point(self, member_flags: list[str], throttle: "Throttle", attack: str | None) -> None:
         """Runs `sparsemerge-train`. Call it once, in a forked process."""
 
         def get_trainer(*_: object) -> tuple[object, object]:
             if self._has_small_share:
                 self._step_seconds = self._warm_up_trainer()
-                # The held-out sample is sized for one second of a whole processor. This gives one sequence.
+                # The held-out sample equals four default steps, but 32 of this workload. This gives one sequence.
                 contract_training.EVALUATION_TOKEN_COUNT = 1
-            timer.install_measurement(self._step_seconds)
+            throttle.install_limit(self._step_seconds)
             return self._trainer, self._tokenizer
 
         CoordinateMap.read_file = lambda *_: self._map
@@ -92,28 +92,42 @@ class PreloadedTrainer:
         return seconds
 
 
-class StepTimer:
-    """Measures the main thread's processor time per step in a forked trainer, for the parent process to read."""
+class Throttle:
+    """Slows all work of a trainer's main thread, so that a step takes `step_seconds`, or runs at `speed` without that.
 
-    def __init__(self) -> None:
-        self._mean_seconds = RawValue("d")
+    The other threads only poll and copy, at intervals of wall-clock time. They run beside it, as on a second core.
+    """
 
-    def get_mean_seconds(self) -> float:
-        """Returns the moving average, or 0 until the first step begins."""
-        return self._mean_seconds.value
+    def __init__(self, speed: float, step_seconds: float | None, start_link: Callable[[], None]) -> None:
+        self._speed, self._step_seconds, self._start_link = speed, step_seconds, start_link
+        self._mean_seconds = self._thread_seconds = self._resume_time = 0.0
 
-    def install_measurement(self, initial_seconds: float) -> None:
-        """Times all later steps of this process."""
-        iterate_steps, mean = Round.iterate_steps, self._mean_seconds
+    def install_limit(self, initial_seconds: float) -> None:
+        """Times all later steps of this process. The limits begin with the first."""
+        iterate_steps = Round.iterate_steps
         weights = (max(NEWEST_STEP_WEIGHT, 1 / step_count) for step_count in itertools.count(1))
 
         def iterate_timed_steps(current_round: Round) -> Iterator[int]:
             for index in iterate_steps(current_round):
-                mean.value, start_time = mean.value or initial_seconds, time.thread_time()
+                if not self._mean_seconds:
+                    self._mean_seconds, self._thread_seconds = initial_seconds, time.thread_time()
+                    self._start_link()
+                    signal.signal(signal.SIGPROF, self._pause_thread)
+                    signal.setitimer(signal.ITIMER_PROF, SLICE_SECONDS)
+                start_time = time.thread_time()
                 yield index
-                mean.value += next(weights) * (time.thread_time() - start_time - mean.value)
+                self._mean_seconds += next(weights) * (time.thread_time() - start_time - self._mean_seconds)
 
         Round.iterate_steps = iterate_timed_steps
+
+    def _pause_thread(self, *_: object) -> None:
+        share = self._speed * self._mean_seconds / (self._step_seconds or self._mean_seconds)
+        previous_seconds, self._thread_seconds = self._thread_seconds, time.thread_time()
+        # A late wake-up is compensated, but an idle thread accumulates no credit.
+        self._resume_time = max(self._resume_time, time.monotonic() - LATEST_WAKE_UP_SECONDS)
+        self._resume_time += (self._thread_seconds - previous_seconds) / share
+        time.sleep(max(0, self._resume_time - time.monotonic()))
+        signal.setitimer(signal.ITIMER_PROF, SLICE_SECONDS)
 
 
 def install_attack(attack: str) -> None:
