@@ -18,7 +18,6 @@ from matplotlib.figure import Figure
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 Record = dict[str, Any]
-STAGES = ("submission", "publication_wait", "download", "turnaround")
 MEMBER_FIGURES = ("training_fraction", "fastest_step_seconds", "tokens_per_second", "saved_count", "peak_rss_bytes")
 
 
@@ -100,38 +99,6 @@ def find_first_step(log: ProcessLog) -> float:
     return log.training_curves.Scalars("train/steps")[0].wall_time - seconds
 
 
-def measure_stages(members: list[ProcessLog], publications: dict[int, Record]) -> list[Record]:
-    """Returns the STAGES, in seconds, of each round that a member trained in.
-
-    The turnaround lasts from the last step of the quorum-th member until this member has verified the round's version.
-    Members that restarted are omitted, because their figures include the outage and a dense download.
-    """
-    step_ends = [
-        {steps.step: steps.wall_time for steps in log.training_curves.Scalars("train/steps")} for log in members
-    ]
-    quorum_times = {
-        number: sorted(times[number] for times in step_ends if number in times)[: record["saved_count"]]
-        for number, record in publications.items()
-    }
-    rows = []
-    for log, end_times in zip(members, step_ends, strict=True):
-        if len(log.select_events("start")) > 1:
-            continue
-        accepted = {record["round"]: record["time"] for record in log.select_events("delta accepted")}
-        verified = {record["version"]: record["time"] for record in log.select_events("version verified")}
-        rows += [
-            {
-                "round": number,
-                "submission": accepted[number] - end_times[number],
-                "publication_wait": publications[number]["time"] - accepted[number],
-                "download": verified[number] - publications[number]["time"],
-                "turnaround": verified[number] - quorum_times[number][-1],
-            }
-            for number in end_times.keys() & accepted.keys() & verified.keys() & publications.keys()
-        ]
-    return rows
-
-
 def create_report(directories: list[Path], target_loss: float) -> Record:
     """Times are relative to `run create`. The earliest first step of any member is taken as the opening of round 1."""
     logs = {directory.name: ProcessLog.read_directory(directory) for directory in directories}
@@ -141,7 +108,6 @@ def create_report(directories: list[Path], target_loss: float) -> Record:
     publications = [record for log in logs.values() for record in log.select_events("published version")]
     publications.sort(key=lambda record: record["version"])
     losses = {record["version"]: round(record["loss"], 4) for record in operator.select_events("loss")}
-    stages = measure_stages(members, {record["version"]: record for record in publications})
     rows = [summarize_member(log, creation_time, opening_time, publications[-1]["time"]) for log in members]
     groups = collections.defaultdict(list)
     for row in rows:
@@ -160,7 +126,6 @@ def create_report(directories: list[Path], target_loss: float) -> Record:
         "seconds_from_opening_to_target_loss": min(target_seconds, default=None),
         "map_download_seconds": round(operator.select_events("create")[0]["map_bytes"] / link_bytes_per_second, 1),
         "version_interval_seconds": compute_quantiles(numpy.diff(list(times.values()))),
-        "stage_seconds": {name: compute_quantiles(row[name] for row in stages) for name in STAGES if stages},
         "versions": [
             {
                 **{key: record[key] for key in ("version", "saved_count", "delta_bytes")},

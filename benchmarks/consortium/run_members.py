@@ -101,7 +101,7 @@ def run_member(arguments: argparse.Namespace, trainer: PreloadedTrainer, index: 
     throttle = Throttle(member["speed"], arguments.step_seconds, lambda: setattr(link.mbit, "value", link_mbit))
     flags = [f"--directory={directory}", f"--data={arguments.workload / member['name']}.jsonl.gz"]
     run_trainer = functools.partial(trainer.run_entry_point, flags, throttle, member["attack"])
-    # An agent that the trainer starts logs only warnings, and the report needs its transfer times.
+    # An agent that the trainer starts logs only warnings, and the report needs its outcomes.
     command = ["sparsemerge", "member", "agent", "--exit-with-stdin", "--log-format=json", "--directory", directory]
     with (
         (output_directory / "agent.log").open("a") as log,
