@@ -83,15 +83,15 @@ is 1.5 times the best possible one. The same case now has 1.28. Even ranges were
 
 **Test.** `TestLaggingReplicaDoesNotRefuseAnUpdateWithAStaleReceipt`, which failed 3 of 3 times without the fix.
 
-## `member evidence` covers only the newest run (open)
+## `member evidence` covered only the newest run
 
 **How it showed.** Once the next run existed, `verify` showed no saved update of the member.
 
 **Cause.** The command exports the run of the view, and an export has one run.
 
-**Fix.** None was attempted, because it needs a new option to select the run.
+**Fix.** `--run` takes the id of any run.
 
-**Test.** `TestMemberEvidenceCoversAnEarlierRun` is expected to fail.
+**Test.** `TestMemberEvidenceCoversAnEarlierRun`.
 
 ## A delayed follower still cost members over 10 rounds, mostly through a download cache
 
