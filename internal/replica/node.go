@@ -140,6 +140,7 @@ func OpenNode(config Config) (_ *Node, err error) {
 	n.transport = transport.NewTransport(transport.Config{
 		ID: config.ID, Client: config.Client, Store: n.store, Logger: config.Logger, Receiver: eventReceiver{n},
 		IsReplica: config.IsReplica, HasLease: n.HasLease, HealthPath: config.HealthPath,
+		GetExtraTimeout: func() time.Duration { return n.status.Load().ExtraTimeout },
 	})
 	n.publishStatus()
 	return n, nil

@@ -17,28 +17,31 @@ type ProgressTimer struct {
 }
 
 // WithProgressTimeout returns a context that ends after timeout without a call of RecordProgress. The caller must call cancel.
-func WithProgressTimeout(parent context.Context, timeout time.Duration) (ctx context.Context, started ProgressTimer, cancel func()) {
+func WithProgressTimeout(parent context.Context, timeout time.Duration) (ctx context.Context, started *ProgressTimer, cancel func()) {
 	ctx, cancelWithCause := context.WithCancelCause(parent)
 	timer := time.AfterFunc(timeout, func() { cancelWithCause(ErrNoProgress) })
-	return ctx, ProgressTimer{timer: timer, timeout: timeout}, func() {
+	return ctx, &ProgressTimer{timer: timer, timeout: timeout}, func() {
 		timer.Stop()
 		cancelWithCause(nil)
 	}
 }
 
 // RecordProgress restarts the timeout.
-func (t ProgressTimer) RecordProgress() {
+func (t *ProgressTimer) RecordProgress() {
 	t.timer.Reset(t.timeout)
 }
 
+// SetTimeout applies from the next RecordProgress, with which it must not run concurrently.
+func (t *ProgressTimer) SetTimeout(timeout time.Duration) { t.timeout = timeout }
+
 // ObserveReader returns a reader that records progress with each read from reader.
-func (t ProgressTimer) ObserveReader(reader io.Reader) io.Reader {
+func (t *ProgressTimer) ObserveReader(reader io.Reader) io.Reader {
 	return observedReader{reader: reader, timer: t}
 }
 
 type observedReader struct {
 	reader io.Reader
-	timer  ProgressTimer
+	timer  *ProgressTimer
 }
 
 func (r observedReader) Read(buffer []byte) (int, error) {

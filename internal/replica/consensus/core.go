@@ -115,7 +115,7 @@ func NewCore(config Config) (*Core, error) {
 	c.holding.fetching = make(map[digest.Digest]bool)
 	c.holding.transfers = make(map[uint64]*snapshotTransfer)
 	c.election.health = make(map[uint64]Health)
-	c.election.contactTicks = make(map[uint64]int)
+	c.election.contactTicks, c.election.silences = make(map[uint64]int), make(map[uint64][]silence)
 	c.requests.pending = make(map[uint64]*request)
 	c.reads.nextContext = config.Random.Uint64()
 	c.formation.peers = make(map[uint64]Formation)
@@ -148,7 +148,7 @@ func (c *Core) drawEpoch() uint64 {
 func (c *Core) startRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        c.config.ID,
-		ElectionTick:              electionTicks,
+		ElectionTick:              maximumElectionTicks,
 		HeartbeatTick:             heartbeatTicks,
 		Storage:                   c.config.Disk.Log,
 		AsyncStorageWrites:        true,
@@ -195,7 +195,7 @@ func (c *Core) ReceiveMessage(message Message) {
 		c.receiveForeignMessage(message)
 		return
 	}
-	c.election.contactTicks[message.From] = c.tickCount
+	c.recordContact(message.From)
 	switch {
 	case message.Probe != nil:
 		c.answerProbe(message.From, *message.Probe)
@@ -300,7 +300,7 @@ func (c *Core) sendRaft(message *raftpb.Message) {
 	case message.GetType() == raftpb.MsgSnap:
 		c.startSnapshotTransfer(message)
 	case message.GetType() == raftpb.MsgVoteResp && !message.GetReject():
-		c.election.countdown = electionTicks + c.getCampaignStagger()
+		c.election.countdown = c.getElectionTicks() + c.getCampaignStagger()
 	}
 	c.sendMessage(message.GetTo(), Message{Raft: message})
 }

@@ -22,6 +22,9 @@ const (
 	reconnectTicks = 6
 	// campaignRetryTicks is the shortest interval between two campaigns of one replica.
 	campaignRetryTicks = 8
+	// The election timeout is silenceFactor times the silences that have ended within silenceMemoryTicks, from
+	// electionTicks to maximumElectionTicks. See journal/overload.md.
+	silenceFactor, silenceMemoryTicks, maximumElectionTicks = 3, 300, 100
 )
 
 type electionState struct {
@@ -42,6 +45,42 @@ type electionState struct {
 	health            map[uint64]Health
 	// contactTicks holds the tick of the last message from each peer.
 	contactTicks map[uint64]int
+	// silences holds each peer's recent silences that would lengthen the election timeout, and extraTicks the result.
+	silences   map[uint64][]silence
+	extraTicks int
+}
+
+type silence struct{ ticks, endTick int }
+
+func (c *Core) recordContact(peer uint64) {
+	election := &c.election
+	if lastTick, isKnown := election.contactTicks[peer]; isKnown && silenceFactor*(c.tickCount-lastTick) > electionTicks {
+		election.silences[peer] = append(election.silences[peer], silence{c.tickCount - lastTick, c.tickCount})
+	}
+	election.contactTicks[peer] = c.tickCount
+}
+
+// adaptElectionTimeout follows the delays that most peers have had repeatedly. Those come from an overload, which an
+// election would not end. One outage, or one slow peer, changes nothing.
+func (c *Core) adaptElectionTimeout() {
+	var repeatedTicks []int
+	for _, peer := range c.listPeers() {
+		recent := slices.DeleteFunc(c.election.silences[peer], func(s silence) bool { return c.tickCount-s.endTick > silenceMemoryTicks })
+		slices.SortFunc(recent, func(a, b silence) int { return b.ticks - a.ticks })
+		if c.election.silences[peer], repeatedTicks = recent, append(repeatedTicks, 0); len(recent) > 1 {
+			repeatedTicks[len(repeatedTicks)-1] = recent[1].ticks
+		}
+	}
+	if slices.Sort(repeatedTicks); len(repeatedTicks) > 0 {
+		c.election.extraTicks = min(max(silenceFactor*repeatedTicks[(len(repeatedTicks)-1)/2], electionTicks), maximumElectionTicks) - electionTicks
+	}
+}
+
+func (c *Core) getElectionTicks() int { return electionTicks + c.election.extraTicks }
+
+func (c *Core) drawRetryTicks(attemptCount int) int {
+	ticks := campaignRetryTicks * c.getElectionTicks() / electionTicks
+	return attemptCount*ticks + c.config.Random.IntN(ticks)
 }
 
 // getCampaignStagger orders the voters other than the leader by ID.
@@ -56,7 +95,7 @@ func (c *Core) getCampaignStagger() int {
 }
 
 func (c *Core) isSilent(peer uint64) bool {
-	return c.tickCount-c.election.contactTicks[peer] > electionTicks
+	return c.tickCount-c.election.contactTicks[peer] > c.getElectionTicks()
 }
 
 // isIsolated reports whether a majority of the voters has been silent for an election timeout.
@@ -72,11 +111,12 @@ func (c *Core) isIsolated() bool {
 
 func (c *Core) tickElection() {
 	election := &c.election
+	c.adaptElectionTimeout()
 	if c.tickCount%healthTicks == 0 {
 		c.broadcastHealth()
 	}
 	if c.drainReady(); c.role == raft.StateLeader && c.isIsolated() {
-		c.advanceTerm(c.term + 1) // Raft's own check takes up to twice as long, while the heartbeats prevent an election
+		c.advanceTerm(c.term + 1) // Raft's own check takes much longer, while the heartbeats prevent an election
 		c.broadcastHealth()
 	}
 	if c.role == raft.StateLeader {
@@ -84,7 +124,7 @@ func (c *Core) tickElection() {
 		c.tickMeasurement()
 		return
 	}
-	if election.silentTicks++; election.silentTicks >= electionTicks {
+	if election.silentTicks++; election.silentTicks >= c.getElectionTicks() {
 		_ = c.node.ForgetLeader() // never fails
 	}
 	isPersistingVote := c.role == raft.StateCandidate && c.storage.current != nil
@@ -93,7 +133,7 @@ func (c *Core) tickElection() {
 		return
 	}
 	if election.countdown--; election.countdown <= 0 && c.applied.membership.canVote(c.config.ID) {
-		election.countdown = campaignRetryTicks + c.config.Random.IntN(campaignRetryTicks)
+		election.countdown = c.drawRetryTicks(1)
 		_ = c.node.Campaign() // never fails
 	}
 }
@@ -102,7 +142,7 @@ func (c *Core) observeElectionMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat, raftpb.MsgApp, raftpb.MsgSnap:
 		if message.GetTerm() >= c.term {
-			c.election.silentTicks, c.election.countdown = 0, electionTicks+c.getCampaignStagger()
+			c.election.silentTicks, c.election.countdown = 0, c.getElectionTicks()+c.getCampaignStagger()
 		}
 	case raftpb.MsgPreVote:
 		if message.GetFrom() == c.leader && message.GetTerm() > c.term {
@@ -124,7 +164,7 @@ func (c *Core) observeRole() {
 	}
 	if status.RaftState == raft.StateCandidate {
 		election.candidacyCount = min(election.candidacyCount+1, 8)
-		election.countdown = election.candidacyCount*campaignRetryTicks + c.config.Random.IntN(campaignRetryTicks)
+		election.countdown = c.drawRetryTicks(election.candidacyCount)
 	}
 	if c.leader != raft.None {
 		c.rejectHeldProposals("the leader changed", func(*heldProposal) bool { return true })

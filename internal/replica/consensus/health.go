@@ -143,6 +143,7 @@ func (c *Core) TransferLeadership() {
 		return
 	}
 	if successor := c.selectSuccessor(func(Measurement) bool { return true }); successor != raft.None {
+		c.measurement.resignationTick = c.tickCount
 		c.node.TransferLeader(successor)
 	}
 }

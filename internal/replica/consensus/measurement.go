@@ -113,9 +113,9 @@ func (c *Core) tickMeasurement() {
 		own.commitIndex, own.commitTick = commitIndex, c.tickCount
 	}
 	switch {
-	case status.LeadTransferee != raft.None:
-	case own.resignationTick != 0: // The transfer has timed out, because it needs the blobs of the uncommitted entries.
+	case own.resignationTick != 0 && c.tickCount-own.resignationTick >= electionTicks: // The transfer needs the blobs of the uncommitted entries.
 		c.stepDown()
+	case status.LeadTransferee != raft.None || own.resignationTick != 0:
 	case own.isRunning:
 		c.judgeMeasurement()
 	case c.isMeasurementDue():

@@ -1,30 +1,49 @@
 package consensus
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"sparsemerge/internal/testbed/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
-// On starved cores the ticks still arrive, but a process handles its connections only in bursts. Every replica is
-// equally slow, so no election can help.
-func TestStarvedClusterKeepsItsLeader(t *testing.T) {
-	const burstInterval = 3 * time.Second
-	s := newSimulator(1, 3)
-	s.startCluster(t)
-	term := s.getLastTerm()
-	for end := s.now + time.Minute; s.now < end; s.runFor(TickInterval) {
+// runStarved delivers all messages in one burst per burstInterval, for duration.
+func (s *simulator) runStarved(burstInterval, duration time.Duration) {
+	for end := s.now + duration; s.now < end; s.runFor(TickInterval) {
 		for _, sender := range s.replicas {
 			for _, receiver := range s.replicas {
 				s.linkDelays[link{sender.id, receiver.id}] = burstInterval - s.now%burstInterval
 			}
 		}
 	}
-	var err error
-	if leader := s.findLeader(); leader == nil || leader.core.term != term {
-		err = fmt.Errorf("the leader of term %d was lost: %s", term, s.describeReplicas())
+	clear(s.linkDelays)
+}
+
+// On starved cores the ticks still arrive, but a process handles its connections only in bursts. Every replica is
+// equally slow, so no election can help.
+func TestStarvedClusterKeepsItsLeader(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		s := newSimulator(1, replicaCount)
+		s.startCluster(t)
+		term := s.getLastTerm()
+		for _, burstInterval := range []time.Duration{500 * time.Millisecond, 1200 * time.Millisecond} {
+			s.runStarved(burstInterval, 4*time.Second)
+		}
+		s.runStarved(3*time.Second, time.Minute)
+		require.NotNil(t, s.findLeader(), s.describeReplicas())
+		require.Equal(t, term, s.getLastTerm(), s.describeReplicas())
 	}
-	knownbug.ExpectFailure(t, "Starved coordinators lose their leader", err)
+}
+
+// The first long silence looks like a partition, so the leader steps down.
+func TestSuddenlyStarvedClusterElectsALastingLeader(t *testing.T) {
+	s := newSimulator(1, 3)
+	s.startCluster(t)
+	s.runStarved(3*time.Second, time.Minute)
+	require.NotNil(t, s.findLeader(), s.describeReplicas())
+	term := s.getLastTerm()
+	s.runStarved(3*time.Second, time.Minute)
+	require.Equal(t, term, s.getLastTerm(), s.describeReplicas())
+	s.runFor(silenceMemoryTicks*TickInterval + 4*time.Second)
+	require.Zero(t, s.findLeader().core.GetStatus().ExtraTimeout)
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 )
@@ -26,6 +27,8 @@ type Status struct {
 	// Ready reports that the replica has caught up since it started, so that it may answer clients.
 	Ready      bool `json:"ready"`
 	Recovering bool `json:"recovering"`
+	// ExtraTimeout is how much an overload has lengthened the election timeout.
+	ExtraTimeout time.Duration `json:"-"`
 	// IsLogUnverified reports that neither the runtime marker nor a complete probing has covered the log yet.
 	IsLogUnverified bool `json:"-"`
 	// IsOverridden reports that the probe rounds of OverrideRecovery are in progress.
@@ -70,7 +73,8 @@ func (c *Core) GetStatus() Status {
 		ID: c.config.ID, Leader: c.leader, Term: c.storage.hardState.GetTerm(),
 		LastIndex: c.storage.lastIndex, CommitIndex: c.storage.hardState.GetCommit(),
 		AppliedIndex: c.applied.position.Index, SnapshotIndex: c.storage.snapshotIndex,
-		Ready: c.reads.ready, Recovering: c.recovery != nil, RetiredIDs: membership.RetiredIDs,
+		ExtraTimeout: time.Duration(c.election.extraTicks) * TickInterval,
+		Ready:        c.reads.ready, Recovering: c.recovery != nil, RetiredIDs: membership.RetiredIDs,
 		MissingBlobCount: len(c.repairs.blobs) - c.repairs.lostCount, LostBlobCount: c.repairs.lostCount,
 	}
 	if c.recovery != nil {

@@ -75,7 +75,7 @@ func (t *Transport) connectPeer(id uint64, address string) *peer {
 func (t *Transport) runLeaseRenewal(target *peer) {
 	for start := time.Now(); wait.SleepForDuration(target.lifetime, keepaliveInterval-time.Since(start)); {
 		start = time.Now()
-		ctx, cancel := context.WithTimeout(target.lifetime, streamTimeout)
+		ctx, cancel := context.WithTimeout(target.lifetime, streamTimeout+t.config.GetExtraTimeout())
 		if response, err := t.callPeer(ctx, target, http.MethodGet, t.config.HealthPath, url.Values{}, nil); err == nil {
 			_, _ = io.Copy(io.Discard, response.Body) // keeps the connection reusable
 			_ = response.Body.Close()
@@ -91,7 +91,7 @@ func (t *Transport) runMonitor(target *peer) {
 		target.silentIntervalCount++
 		silentIntervalCount := target.silentIntervalCount
 		target.mutex.Unlock()
-		if silentIntervalCount >= unreachableIntervalCount {
+		if silentIntervalCount >= unreachableIntervalCount+int(t.config.GetExtraTimeout()/monitorInterval) {
 			t.markUnreachable(target, context.DeadlineExceeded)
 		}
 		if silentIntervalCount >= expiryIntervalCount {

@@ -145,6 +145,7 @@ func (t *Transport) readStream(ctx context.Context, source *peer, lane consensus
 	wasConnected.Store(true)
 	decoder := gob.NewDecoder(watchdog.ObserveReader(response.Body))
 	for {
+		watchdog.SetTimeout(streamTimeout + t.config.GetExtraTimeout())
 		var message consensus.Message
 		if err := decoder.Decode(&message); err != nil {
 			return errors.Join(err, context.Cause(ctx))

@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
@@ -54,6 +55,8 @@ type Config struct {
 	IsReplica func(connection *tls.ConnectionState, id uint64) bool
 	// HasLease reports whether a later call of IsReplica applies every complete revocation.
 	HasLease func() bool
+	// GetExtraTimeout returns what an overload adds to the timeouts for a peer's messages.
+	GetExtraTimeout func() time.Duration
 	// HealthPath is a path that every running peer answers with status 200.
 	HealthPath string
 }
