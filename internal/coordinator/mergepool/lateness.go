@@ -13,6 +13,8 @@ const (
 	// replacementFactor multiplies the lag timeout for each predecessor. A replacement starts with all updates to do, and
 	// replacing it in turn would add to the load that delays it.
 	replacementFactor = 4
+	// The sessions of one of regionCount regions can be outliers. More are late only in an overload, to which duplicates would add.
+	regionCount = 3
 )
 
 // timeouts decide when other processes also merge a session's partitions. The session keeps running, and the first result
@@ -20,7 +22,7 @@ const (
 type timeouts struct {
 	// silence applies to the time without a frame, and lag to the age of the oldest request that is not done.
 	silence, lag time.Duration
-	// Whatever the other sessions do, loss applies to the time without a frame, and stall to that without progress on a request.
+	// Even if the other sessions are as late, loss applies to the time without a frame, and stall to that without progress on a request.
 	loss, stall time.Duration
 	// liveness is the time without a heartbeat after which an aggregator gets no new session.
 	liveness time.Duration
@@ -61,20 +63,24 @@ func (s *session) isLate(now time.Time, share float64) bool {
 	if !exceedsTimeout(silence, timeouts.silence) && !exceedsTimeout(lag, min(timeouts.lag, timeouts.stall)) {
 		return false
 	}
-	var silences, lags []time.Duration
+	var silences, endedSilences, lags []time.Duration
+	replacedCount := 0
 	for _, other := range s.merge.sessions {
 		if other.address == s.address || other.address == localAddress || other.err != nil {
 			continue
 		}
-		if !other.isReplaced {
-			silences = append(silences, cmp.Or(other.endTime, now).Sub(other.frameTime))
+		if endedSilences = append(endedSilences, other.longestSilence); !other.isReplaced {
+			silences = append(silences, max(other.longestSilence, cmp.Or(other.endTime, now).Sub(other.frameTime)))
+		} else {
+			replacedCount++
 		}
 		if other.startTime.Equal(s.startTime) {
 			lags = append(lags, other.measureLag(now))
 		}
 	}
-	return exceedsTimeout(silence, min(timeouts.silence+outlierFactor*getLowerMedian(silences), timeouts.loss)) ||
-		exceedsTimeout(lag, timeouts.lag+outlierFactor*getLowerMedian(lags)) || exceedsTimeout(min(lag, now.Sub(s.progressTime)), timeouts.stall)
+	isOutlier := exceedsTimeout(silence, timeouts.silence+outlierFactor*getLowerMedian(silences)) || exceedsTimeout(lag, timeouts.lag+outlierFactor*getLowerMedian(lags))
+	return isOutlier && replacedCount*regionCount < max(1, len(s.merge.ranges)) ||
+		exceedsTimeout(silence, timeouts.loss+outlierFactor*getLowerMedian(endedSilences)) || exceedsTimeout(min(lag, now.Sub(s.progressTime)), timeouts.stall)
 }
 
 // getLowerMedian sorts durations, and returns 0 for none.

@@ -14,6 +14,9 @@ import (
 	"sparsemerge/internal/merging"
 )
 
+// No round waits for a measurement, and an overload must not move it to the leader's link.
+const measurementTimeoutFactor = 6
+
 // MeasureUpdates returns the report of request, whose lists may have any length. Each group of updates is measured by two
 // aggregators, so that one cannot get a member limited or cleared. This process measures a group for which two do not agree.
 func (p *Pool) MeasureUpdates(ctx context.Context, request merging.MeasureRequest) (screening.Report, error) {
@@ -50,7 +53,7 @@ func (p *Pool) MeasureUpdates(ctx context.Context, request merging.MeasureReques
 
 // measureTwice asks the addresses at even and at odd indices for one report each.
 func (p *Pool) measureTwice(ctx context.Context, addresses []string, request merging.MeasureRequest) (screening.Report, error) {
-	ctx, cancel := context.WithTimeout(ctx, p.timeouts.stall)
+	ctx, cancel := context.WithTimeout(ctx, measurementTimeoutFactor*p.timeouts.stall)
 	defer cancel()
 	var halves [2][]string
 	for index, address := range addresses {

@@ -42,6 +42,8 @@ type session struct {
 	mergedCount int
 	// frameTime is that of the last frame, and progressTime that of the last one that was not a repetition.
 	frameTime, progressTime time.Time
+	// longestSilence is the longest time between two frames.
+	longestSilence time.Duration
 	// endTime is zero until all sums have arrived, or err is set.
 	endTime    time.Time
 	err        error
@@ -136,7 +138,7 @@ func (s *session) readResponse(response io.Reader) error {
 func (s *session) recordFrame(frame shard.Frame, awaited []int) ([]int, error) {
 	s.merge.mutex.Lock()
 	defer s.merge.mutex.Unlock()
-	s.frameTime = time.Now()
+	s.longestSilence, s.frameTime = max(s.longestSilence, time.Since(s.frameTime)), time.Now()
 	switch index, isAwaited := slices.BinarySearch(awaited, frame.Partition); {
 	case frame.Partition == shard.FrameFailure:
 		return nil, fmt.Errorf("the session failed: %.500q", frame.Content)
