@@ -39,7 +39,7 @@ func addNextRound(machine *runMachine, command *round.Publish) (sinceClose time.
 			return // Another leader has published the version.
 		}
 		command.TrainedTime = policy.ComputeTrainedTime(run, machine.clock.closeTime)
-		command.Correction = policy.PlanCorrection(run)
+		command.Correction = policy.PlanCorrection(state, run)
 		command.Opening = planOpening(state, run.SimulatePublication(command), sinceClose)
 	})
 	return sinceClose

@@ -41,6 +41,22 @@ func TestOnlyAnOutlierOrAStalledSessionIsLate(t *testing.T) {
 	}
 }
 
+// In an overload every session is at times later than the others.
+func TestOnlyAThirdOfTheSessionsAreReplacedAsOutliers(t *testing.T) {
+	now := time.Now()
+	m := &merge{pool: NewPool(PoolConfig{}), ranges: make([][]int, 3)}
+	for index := range 3 {
+		m.sessions = append(m.sessions, &session{merge: m, address: strconv.Itoa(index), frameTime: now})
+	}
+	m.sessions[0].frameTime = now.Add(-2 * time.Second)
+	require.True(t, m.sessions[0].isLate(now, 1))
+	m.sessions[1].isReplaced = true
+	require.False(t, m.sessions[0].isLate(now, 1))
+	require.True(t, m.sessions[0].isLate(now.Add(2*time.Second), 1), "it is lost")
+	m.sessions[1].longestSilence, m.sessions[2].longestSilence = time.Second, time.Second
+	require.False(t, m.sessions[0].isLate(now.Add(2*time.Second), 1), "the others have ended long silences")
+}
+
 func TestBackoffDoublesAndOnePunctualMergeDoesNotResetIt(t *testing.T) {
 	registry := &NewPool(PoolConfig{}).registry
 	var backoffs []float64

@@ -142,7 +142,7 @@ func (m *merge) replaceLateSessions() {
 	now := time.Now()
 	for _, s := range m.sessions {
 		if !s.isReplaced && !s.isFinal && s.isLate(now, 1) {
-			late = append(late, s)
+			late, s.isReplaced = append(late, s), s.address != localAddress
 		}
 	}
 	if len(late) > 0 {

@@ -64,3 +64,35 @@ func TestMinorityDecidesNothingWhileTheOthersAreAway(t *testing.T) {
 		}
 	}
 }
+
+// Members 1 to 5 of 16 are hostile, and a majority of the 8 that stay.
+func TestMajorityOfOneShiftDoesNotWidenTheBounds(t *testing.T) {
+	s := newSimulatedRun(t, 1, 16)
+	s.setSenders(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16)
+	s.openRound()
+	for range 4 {
+		s.runRound()
+	}
+	expected := s.run.Round.Descriptor.Plan
+	announceAbsence(s.state, 9)
+	s.setSenders(6, 7, 8)
+	s.falseEntryCount = expected.EntryLimit
+	for member := range uint32(5) {
+		s.falseReports[member+1] = round.Statistics{Magnitude: 100 * typicalDeviation, Norm: 1e6}
+	}
+	for range 4 {
+		s.runRound()
+	}
+	require.Less(t, s.run.Round.Descriptor.Plan.NormBound, 3*expected.NormBound)
+	require.Less(t, s.run.Round.Descriptor.Plan.EntryBound, 3*expected.EntryBound)
+}
+
+func TestMajorityOfOneShiftDoesNotEndItsWeightLimits(t *testing.T) {
+	s := newSimulatedRun(t, 1, 16)
+	s.setSenders(1, 2, 3, 4, 5, 6, 7)
+	s.limitWeights(1, 2, 3, 4, 5)
+	announceAbsence(s.state, 8)
+	s.openRound()
+	require.Equal(t, 20, s.countEmptyRounds())
+	require.True(t, s.run.Screening.State.IsWeightLimited(1))
+}

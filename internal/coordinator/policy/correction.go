@@ -14,9 +14,9 @@ const refinementAttemptCount = 2
 // PlanCorrection examines the closed round of run, if that is empty. A sender is a member whose update came from a residual
 // that is not zero. If minimum_updates senders have no weight limit, the step was too coarse. If they are fewer, or a finer
 // step has not helped, the round needs limited members, and it would stall the run permanently because only saved updates
-// are screened. The limits that it needs then end, but only if most of the roster are senders: a minority could
-// otherwise train the model alone while the others are absent.
-func PlanCorrection(run *round.Run) (correction round.Correction) {
+// are screened. The limits that it needs then end, but only if most of the members are senders: a minority could
+// otherwise train the model alone while the others are absent or away.
+func PlanCorrection(state *round.State, run *round.Run) (correction round.Correction) {
 	closed, evidence := run.Round, run.Screening.State
 	if len(closed.Saved) > 0 {
 		return correction
@@ -38,7 +38,7 @@ func PlanCorrection(run *round.Run) (correction round.Correction) {
 	if correction.CoarseRoundCount = run.CoarseRoundCount; isCoarse {
 		correction.CoarseRoundCount++
 	}
-	canSave := senderCount >= closed.Descriptor.MinimumUpdates && 2*senderCount > len(closed.Roster)
+	canSave := senderCount >= closed.Descriptor.MinimumUpdates && 2*senderCount > len(closed.Roster)+len(listAwayMembers(state, run, closed))
 	if canSave && (!isCoarse || correction.CoarseRoundCount > refinementAttemptCount) {
 		slices.SortStableFunc(limited, func(a, b uint32) int { return cmp.Compare(evidence.EvidenceSums[a], evidence.EvidenceSums[b]) })
 		correction.RestoredMembers = limited[:min(max(0, missingCount), len(limited))]

@@ -82,7 +82,7 @@ func (c *consortium) commitTick(elapsed time.Duration) {
 func (c *consortium) preparePublication(closeTime time.Duration) *round.Command {
 	require.True(c.t, c.run.Round.Closed)
 	command := &round.Publish{Round: c.run.GetVersion() + 1, TrainedTime: policy.ComputeTrainedTime(c.run, closeTime)}
-	command.Correction = policy.PlanCorrection(c.run)
+	command.Correction = policy.PlanCorrection(c.state, c.run)
 	if len(c.run.Round.Saved) > 0 {
 		command.Delta = protocol.BlobReference{Digest: digest.ComputeSHA256(fmt.Append(nil, command.Round)), Size: deltaSize}
 		command.Publication.SavedCount = len(c.run.Round.Saved)

@@ -41,6 +41,7 @@ func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, key
 	// The round count depends on the round length, and that on the plan's byte limit.
 	descriptor, input := &next.Descriptor, buildRecipeInput(run, next.Roster)
 	input.Limit = computeLimit(run, next, minimumUpdates)
+	limitShift(&input.Limit, run, next, listAwayMembers(state, run, next))
 	descriptor.Plan = planLearning(settings.Learning, run.Recipe, input)
 	descriptor.TrainingSeconds, descriptor.RoundSeconds = computeRoundLength(run, next)
 	descriptor.RemainingRounds = countRemainingRounds(run, descriptor.RoundSeconds)

@@ -23,6 +23,16 @@ func listRoster(state *round.State, run *round.Run) (members []*round.Member, mi
 	return slices.DeleteFunc(slices.Clone(state.Members), func(member *round.Member) bool { return !run.AdmitsMember(member) }), minimumUpdates
 }
 
+// listAwayMembers returns the members that are outside the roster of current only because they have announced their absence.
+func listAwayMembers(state *round.State, run *round.Run, current *round.Round) (members []uint32) {
+	for _, member := range state.Members {
+		if member.State == protocol.MemberActive && run.Participants[member.ID].IsAway && current.Roster[member.ID] == 0 {
+			members = append(members, member.ID)
+		}
+	}
+	return members
+}
+
 // computeMinimumEntries also considers ByteLimit, which admits about one entry per byte.
 func computeMinimumEntries(plan protocol.Plan, parameterCount int) int {
 	return max(1, min(plan.CountSelectedEntries(parameterCount), plan.ByteLimit)/nearlyEmptyDivisor)

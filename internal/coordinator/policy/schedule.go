@@ -31,6 +31,8 @@ const (
 	// A minority's lead times extend the timeout up to minorityTimeoutLimit, or up to leadTimeSpread times the median.
 	minorityTimeoutLimit = 3 * time.Second
 	leadTimeSpread       = 2
+	// largestLateness bounds how many timeouts a late quorum counts as, because the cause may have ended.
+	largestLateness = 4
 	// serverBytesPerSecond, 1 Gbit/s, is the rate at which a round's uploads should end.
 	serverBytesPerSecond = 1000 * bytesPerMegabit
 )
@@ -57,7 +59,28 @@ func scheduleRound(run *round.Run, next *round.Round) {
 	if !settings.PlannedClock {
 		measuredTimeout := min(leadTimes.Longest*leadTimePercent/100, max(minorityTimeoutLimit, leadTimeSpread*leadTimes.Median))
 		next.Uploaders.Timeout = min(latestTimeout, next.Elapsed+max(untilTarget+length*(timeoutPercent-100)/100, measuredTimeout))
+		if quorumTime := min(findQuorumTime(run, next), largestLateness*next.Uploaders.Timeout); quorumTime > next.Elapsed+length*timeoutPercent/100 {
+			if leadTimes.Median == 0 { // Most members report no lead time, so this replaces their median.
+				quorumTime *= leadTimeSpread
+			}
+			next.Uploaders.Timeout = min(latestTimeout, max(next.Uploaders.Timeout, quorumTime))
+		}
 	}
+}
+
+// findQuorumTime returns the time within which the last updates of a quorum have arrived, or 0. The members outside
+// that quorum cannot lengthen it.
+func findQuorumTime(run *round.Run, next *round.Round) time.Duration {
+	var times []time.Duration
+	for member := range next.Roster {
+		if arrivalTime := run.Participants[member].ArrivalTime; arrivalTime > 0 {
+			times = append(times, arrivalTime)
+		}
+	}
+	if slices.Sort(times); len(times) < next.Descriptor.QuorumCount {
+		return 0
+	}
+	return times[next.Descriptor.QuorumCount-1]
 }
 
 // selectUploaders takes the quorum, the spares, and as many members as recent rounds have lacked, from the front of the queue.
@@ -131,7 +154,8 @@ func listQueue(run *round.Run, next *round.Round) []queueEntry {
 // GetNextEvent returns the elapsed time from which a tick does more than advance the time of the open round. From one
 // interval before the timeout until substitutes are called, the leader checks the progress in each interval.
 func GetNextEvent(run *round.Run) time.Duration {
-	uploaders, interval := run.Round.Uploaders, protocol.ConvertSeconds(run.Round.Descriptor.RoundSeconds)*(timeoutPercent-100)/100
+	uploaders := run.Round.Uploaders
+	interval := uploaders.Timeout * (timeoutPercent - 100) / timeoutPercent
 	switch {
 	case uploaders.CallsSubstitutes || uploaders.Timeout == 0: // A round of an earlier format has no selection.
 		return run.Round.GetDeadline()

@@ -170,6 +170,7 @@ func (c *consortium) closeRoundWithSilentMember(quorumShare float64) float64 {
 func TestASilentMemberDelaysOnlyAPunctualQuorumAndByAtMostATenth(t *testing.T) {
 	for quorumShare, expected := range map[float64]float64{1: 1.1, 1.65: 1.65} {
 		c := newConsortium(t, 10)
+		c.run.LeadTimes.Median = time.Millisecond // Most members report their lead times.
 		c.openRound()
 		c.closeRoundWithSilentMember(quorumShare)
 		for index := range 12 {
@@ -193,5 +194,27 @@ func TestALateMemberThatRecoversIsSavedWithinThreeRounds(t *testing.T) {
 			c.trainRound(time.Second) // Member 10 uploads last.
 		}
 		require.Positive(t, c.run.Participants[10].SavedCount, "after %d rounds", silentRoundCount)
+	}
+}
+
+// The servers need three times the round's length for the uploads, which all end in its last third.
+func TestOverloadCallsSubstitutesOnlyInItsFirstRound(t *testing.T) {
+	c := newConsortium(t, 40)
+	c.run.LeadTimes.Median = time.Millisecond
+	c.openRound()
+	c.trainRound(time.Second)
+	for index := range 8 {
+		current := c.run.Round
+		length, selected := protocol.ConvertSeconds(current.Descriptor.RoundSeconds), current.Uploaders.Selected.ListMembers()
+		for position, member := range selected {
+			arrivalTime := 5*length/2 + length*time.Duration(position)/time.Duration(len(selected))
+			for !current.Closed && policy.GetNextEvent(c.run) < arrivalTime {
+				c.commitTick(max(policy.GetNextEvent(c.run), current.Elapsed+1))
+			}
+			c.commitTick(arrivalTime)
+			c.submitUpdates([]uint32{member}, 0)
+		}
+		require.Equal(t, index == 0, current.Uploaders.CallsSubstitutes, "round %d", index+2)
+		c.state.ApplyCommand(c.preparePublication(current.Elapsed))
 	}
 }

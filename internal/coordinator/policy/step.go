@@ -2,11 +2,13 @@ package policy
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/learning/recipe"
+	"sparsemerge/internal/learning/statistics"
 )
 
 // computeLimit returns the weight that minimumUpdates of the members in contact reach and, after an empty round, their
@@ -34,6 +36,24 @@ func computeLimit(run *round.Run, next *round.Round, minimumUpdates int) (limit 
 		limit.Magnitude, limit.Norm = findLargest(magnitudes, minimumUpdates), findLargest(norms, minimumUpdates)
 	}
 	return limit
+}
+
+// shiftMargin is the largest ratio between the statistics of one shift and the medians of all shifts.
+const shiftMargin = 2
+
+// limitShift keeps a hostile majority of the roster from widening the bounds while awayMembers outnumber it.
+func limitShift(limit *recipe.Statistics, run *round.Run, next *round.Round, awayMembers []uint32) {
+	if len(awayMembers) == 0 {
+		return
+	}
+	var magnitudes, norms []float64
+	for _, member := range slices.AppendSeq(awayMembers, maps.Keys(next.Roster)) {
+		if report := run.Participants[member].Statistics; report.Magnitude > 0 {
+			magnitudes, norms = append(magnitudes, float64(report.Magnitude)), append(norms, float64(report.Norm))
+		}
+	}
+	magnitude, norm := shiftMargin*statistics.ComputeMedian(magnitudes), shiftMargin*statistics.ComputeMedian(norms)
+	limit.Magnitude, limit.Norm = min(magnitude, cmp.Or(limit.Magnitude, magnitude)), min(norm, cmp.Or(limit.Norm, norm))
 }
 
 // findLargest sorts values, and returns the one that has the given rank. The largest has rank 1.

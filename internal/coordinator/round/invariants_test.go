@@ -13,7 +13,6 @@ import (
 	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 // behaviour is what a member does in one round of a simulation.
@@ -149,7 +148,7 @@ func TestMembersAreIncludedWhenTheQuorumIsSlowerThanTheSettings(t *testing.T) {
 }
 
 func TestMembersThatReportNoLeadTimeAreIncludedWhenTheQuorumIsSlowerThanTheSettings(t *testing.T) {
-	knownbug.ExpectFailure(t, "Clients that report no lead time can miss every round while the quorum is late", checkInclusionWithLateQuorum(t, round.LeadTimes{}, 9))
+	require.NoError(t, checkInclusionWithLateQuorum(t, round.LeadTimes{}, 9))
 }
 
 func checkInclusionWithLateQuorum(t *testing.T, leadTimes round.LeadTimes, streakLimit int) error {
@@ -207,11 +206,12 @@ func TestMemberIsIncludedWhenTheCycleIsShorterThanItsLatency(t *testing.T) {
 
 // Round close: three members that fall silent one after another delay no round beyond its timeout.
 func TestAMinorityDelaysNoRoundBeyondItsTimeout(t *testing.T) {
-	for name, test := range map[string]struct{ cycle, quorumTime, reportedLeadTime, expected time.Duration }{
-		"punctual quorum":           {time.Minute, time.Minute, time.Hour, 66 * time.Second},
-		"late quorum":               {time.Minute, 100 * time.Second, time.Hour, 100 * time.Second},
-		"short cycle":               {100 * time.Millisecond, time.Millisecond, 0, 110 * time.Millisecond},
-		"short cycle, false report": {100 * time.Millisecond, time.Millisecond, time.Hour, 3 * time.Second},
+	for name, test := range map[string]struct{ cycle, quorumTime, medianLeadTime, reportedLeadTime, expected time.Duration }{
+		"punctual quorum":             {time.Minute, time.Minute, 0, time.Hour, 66 * time.Second},
+		"late quorum":                 {time.Minute, 100 * time.Second, time.Second, time.Hour, 100 * time.Second},
+		"late quorum without reports": {time.Minute, 100 * time.Second, 0, time.Hour, 200 * time.Second},
+		"short cycle":                 {100 * time.Millisecond, time.Millisecond, 0, 0, 110 * time.Millisecond},
+		"short cycle, false report":   {100 * time.Millisecond, time.Millisecond, 0, time.Hour, 3 * time.Second},
 	} {
 		s := newSimulation(1)
 		s.run.Settings.QuorumPercent, s.run.Settings.TrainingSeconds, s.run.Settings.SlowestLinkMbit = 60, test.cycle.Seconds(), 1e6
@@ -219,7 +219,7 @@ func TestAMinorityDelaysNoRoundBeyondItsTimeout(t *testing.T) {
 		for _, member := range members {
 			entryCounts[member] = testPlan.EntryLimit
 		}
-		s.run.LeadTimes.Longest = test.reportedLeadTime
+		s.run.LeadTimes = round.LeadTimes{Median: test.medianLeadTime, Longest: test.reportedLeadTime}
 		s.submitAt(time.Millisecond, members[1:], entryCounts)
 		for number := 2; number < 40; number++ {
 			s.publishRound()

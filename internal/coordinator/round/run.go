@@ -77,6 +77,9 @@ type Participant struct {
 	LastTurnRound uint32 `json:"last_reserved_round,omitzero"`
 	// TimeoutCount counts the rounds since the member's last saved update in which it had priority, and was too late.
 	TimeoutCount int `json:"expired_count,omitzero"`
+	// ArrivalTime is the part of its round, without Round.IdleTime, after which the member's last update arrived. That of a
+	// substitute does not count.
+	ArrivalTime time.Duration `json:"arrival_time,omitzero"`
 	// IsAbsent is true while the member is out of contact or not ready to train.
 	IsAbsent         bool   `json:"is_absent,omitzero"`
 	IsWithdrawn      bool   `json:"is_withdrawn,omitzero"`

@@ -84,7 +84,11 @@ func (c *Save) decideEligible(run *Run) (decision, error) {
 			round.Pending = map[uint32]PendingUpdate{}
 		}
 		// Statistics of pending updates count, or a step that makes every update nearly empty would never be corrected.
-		run.changeParticipant(c.Member, func(participant *Participant) { participant.Statistics = c.Statistics })
+		run.changeParticipant(c.Member, func(participant *Participant) {
+			if participant.Statistics = c.Statistics; round.Uploaders.Selected.HasMember(c.Member) || !round.needsSubstitutes() {
+				participant.ArrivalTime = max(1, round.Elapsed-round.IdleTime)
+			}
+		})
 		if uploaders := &round.Uploaders; !uploaders.Selected.HasMember(c.Member) && uploaders.SubstituteCount < uploaders.MissingCount {
 			uploaders.SubstituteCount++
 		}
