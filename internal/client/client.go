@@ -69,8 +69,7 @@ type Client struct {
 	downloadTime atomic.Pointer[time.Time]
 	// viewAddresses is the set of replicas that have answered with a view since the last failure.
 	viewAddresses sync.Map
-	cache         cacheSelection
-	stores        storeSelection
+	cache, stores serverSelection
 	speeds        *speedMonitor
 	silence       *silenceEstimate
 	searches      singleflight.Group
@@ -93,6 +92,7 @@ type Client struct {
 // NewClient returns a client that starts at a random coordinator. config.Coordinators must not be empty.
 func NewClient(config Config) *Client {
 	client := &Client{config: config, keys: &keyChainHolder{chain: config.Keys}, speeds: newSpeedMonitor(), silence: new(silenceEstimate)}
+	client.cache.retryDelay = cacheRetryDelay
 	client.SetCoordinators(config.Coordinators)
 	return client
 }

@@ -49,7 +49,7 @@ func (c *Client) sendCommand(ctx context.Context, command request, input any) er
 			counts.latest, counts.current = count, &count
 		}
 		attempt.path += fmt.Sprintf("?%s=%d", protocol.QueryCommandCount, *counts.current)
-		err = c.callReplica(ctx, address, stallTimeout, attempt, func([]byte) error { return nil })
+		err = c.callReplica(ctx, address, stallTimeout, attempt, ignoreContent)
 		if protocol.GetCode(err) == protocol.CodeOutdatedCount {
 			counts.current = nil
 		}

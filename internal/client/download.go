@@ -110,7 +110,7 @@ func (d *download) Close() error {
 		return nil
 	}
 	if d.isFromCache && d.ctx.Err() == nil { // A caller that cannot decode the bytes closes the download before their digest is known.
-		d.client.cache.recordDownload(d.address, errors.Is(d.result, io.EOF))
+		d.client.cache.recordTransfer(d.address, errors.Is(d.result, io.EOF))
 	}
 	body := d.body
 	d.body, d.isFromCache = nil, false

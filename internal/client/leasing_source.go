@@ -26,7 +26,7 @@ type LeasingSource struct {
 
 // LeaseBlobs returns once a replica has granted the lease. The caller must call EndLease.
 func (c *Client) LeaseBlobs(ctx context.Context) (*LeasingSource, error) {
-	source, ignoreContent := &LeasingSource{Client: c, id: rand.Text()}, func([]byte) error { return nil }
+	source := &LeasingSource{Client: c, id: rand.Text()}
 	ctx, source.cancel = context.WithCancel(ctx)
 	for _, address := range c.GetCoordinators() {
 		source.renewals.Go(func() {

@@ -67,7 +67,7 @@ func (c *Client) restoreInitialReplica(ctx context.Context, readiness protocol.R
 	}
 	address, isDue := c.initial, isIntervalOver && c.current != c.initial
 	c.mutex.Unlock()
-	if isDue && !c.speeds.isSlow(address) && c.callReplica(ctx, address, initialStallTimeout, c.newViewRequest("", readiness), func([]byte) error { return nil }) == nil {
+	if isDue && !c.speeds.isSlow(address) && c.callReplica(ctx, address, initialStallTimeout, c.newViewRequest("", readiness), ignoreContent) == nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.current, c.returnCount, c.viewCount = c.initial, min(c.returnCount+1, maximumReturnCount), 0
@@ -148,11 +148,11 @@ func (c *Client) pollReplica(ctx context.Context, address string, stallTimeout t
 		c.viewAddresses.Store(address, nil)
 	}
 	if err == nil {
-		c.selectCache(ctx, view.View)
+		c.selectServers(ctx, &c.cache, view.Caches, protocol.RouteCacheIndex)
 		if view.Excerpt != nil {
 			c.excerptView.Store(new(view.View))
 		}
-		c.selectStores(ctx, view.Stores)
+		c.selectServers(ctx, &c.stores, view.Stores, protocol.RouteProbeStore)
 	}
 	if err == nil && view.Member.ID != 0 {
 		c.speeds.setSlowestLink(view.SlowestLinkMbit)

@@ -41,7 +41,7 @@ func (c *Client) findServingReplica(ctx context.Context, silentAddress string) s
 	for _, address := range slices.Concat(addresses[nextIndex:], addresses[:nextIndex]) {
 		probeContext, cancel := context.WithTimeout(ctx, 2*stallTimeout) // A replica with a hung disk sends heartbeats.
 		// A replica does not count an idle member as in contact, so this request changes no readiness.
-		err := c.callReplica(probeContext, address, stallTimeout, c.newViewRequest("", protocol.ReadinessIdle), func([]byte) error { return nil })
+		err := c.callReplica(probeContext, address, stallTimeout, c.newViewRequest("", protocol.ReadinessIdle), ignoreContent)
 		if cancel(); protocol.IsConclusive(err) {
 			return address
 		}

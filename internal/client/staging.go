@@ -133,7 +133,7 @@ func (s *blobStaging) uploadBlobs(ctx context.Context, replica *Client, address 
 		group.Go(func() error {
 			message := newRequest(protocol.RoutePutBlob, blob.Digest)
 			message.content, message.contentSize = blob.Content, blob.Size
-			if err := replica.callReplica(ctx, address, s.stallTimeout, message, func([]byte) error { return nil }); err != nil {
+			if err := replica.callReplica(ctx, address, s.stallTimeout, message, ignoreContent); err != nil {
 				return err // The slot stays taken, so no upload starts before groupContext ends.
 			}
 			defer slots.Release(1)

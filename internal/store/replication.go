@@ -18,9 +18,8 @@ import (
 )
 
 const (
-	// copyProgressTimeout ends a copy to a hung disk. A copy to a failed store ends earlier, once the directory says so.
-	copyProgressTimeout = 20 * time.Second
-	// copySilenceTimeout ends a copy over a failed link, on which not even the receiver's heartbeats arrive.
+	// copySilenceTimeout ends a copy over a failed link, on which not even the receiver's heartbeats arrive. A copy to a
+	// hung disk ends once the directory says so.
 	copySilenceTimeout = 3 * time.Second
 	copyCheckInterval  = 250 * time.Millisecond
 	// laggingUploadLimit bounds the uploads whose copies continue after the receipt. A store fetches later what it then lacks.
@@ -126,27 +125,22 @@ func (r *replication) waitForFailure(ctx context.Context, target placement.Store
 	}
 	ticker := time.NewTicker(copyCheckInterval)
 	defer ticker.Stop()
-	var silentDuration time.Duration
-	for offset, idleDuration := int64(0), time.Duration(0); idleDuration < copyProgressTimeout; idleDuration += copyCheckInterval {
+	isLocal, offset := target.Name == r.store.config.Credentials.Name, int64(0)
+	for silence := time.Duration(0); silence < copySilenceTimeout+2*httpserver.GetLoadDelay(); silence += copyCheckInterval {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
 			return nil
 		}
-		if current, _ := r.store.GetDirectory().FindStore(target.Name); current.IsUnavailable && !target.IsUnavailable {
+		listed, _ := r.store.GetDirectory().FindStore(target.Name)
+		if listed.IsUnavailable && !target.IsUnavailable {
 			return fmt.Errorf("%s has become unavailable", target.Name)
 		}
-		if current := reader.offset.Load(); current != offset {
-			offset, idleDuration = current, 0
-		}
-		if silentDuration += copyCheckInterval; idleDuration == 0 || hasHeartbeat.Swap(false) || target.Name == r.store.config.Credentials.Name {
-			silentDuration = 0
-		}
-		if silentDuration >= copySilenceTimeout+2*httpserver.GetLoadDelay() {
-			return fmt.Errorf("%s was silent for %s during a copy", target.Name, silentDuration)
+		if current := reader.offset.Load(); current != offset || (hasHeartbeat.Swap(false) || isLocal) && !listed.IsUnavailable {
+			offset, silence = current, 0
 		}
 	}
-	return fmt.Errorf("the copy to %s made no progress for %s", target.Name, copyProgressTimeout)
+	return fmt.Errorf("%s was silent for %s during a copy", target.Name, copySilenceTimeout)
 }
 
 // waitForMajority makes the stores fsync the update. It returns the Stores and Confirmations of a placement.Upload.
