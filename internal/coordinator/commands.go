@@ -33,8 +33,8 @@ type commandLog struct {
 	machine *machine
 	node    *replica.Node
 	peers   *peerSet
-	// isConnected is true while the latest linearizable read barrier of probeQuorum succeeded. wasLeader is the role at that time.
-	isConnected, wasLeader atomic.Bool
+	// isConnected is true while the latest linearizable read barrier of probeQuorum succeeded.
+	isConnected atomic.Bool
 }
 
 // waitForBarrier returns once the local state includes every command that was committed before the call.
@@ -106,13 +106,10 @@ func (l *commandLog) replicateCommand(ctx context.Context, command *round.Comman
 	return result, json.Unmarshal(encoded, &result)
 }
 
-// probeQuorum maintains isConnected. It releases the waiting members of a replica that has lost its quorum, and starts
-// the tasks of a new leader: an election outlasts the probe interval, so a probe is pending when one ends.
+// probeQuorum maintains isConnected. It releases the waiting members of a replica that has lost its quorum.
 func (l *commandLog) probeQuorum(ctx context.Context) error {
 	err := l.waitForReadIndex(ctx, barrierTimeout)
-	isConnected, isLeader := err == nil, l.node.IsLeader()
-	wasConnected, wasLeader := l.isConnected.Swap(isConnected), l.wasLeader.Swap(isLeader)
-	if isConnected != wasConnected || isLeader != wasLeader {
+	if isConnected := err == nil; l.isConnected.Swap(isConnected) != isConnected {
 		l.machine.wakeWatchers()
 	}
 	return err

@@ -75,7 +75,9 @@ type Config struct {
 	StateMachine StateMachine
 	// CanRetire, if set, delays the end of a replacement until it returns true for the old voter. It must not block.
 	CanRetire func(id uint64) bool
-	Logger    *slog.Logger
+	// OnLeaderChange, if set, follows each change of Status.Leader. It must not block.
+	OnLeaderChange func()
+	Logger         *slog.Logger
 
 	// SnapshotEntryCount is the number of entries between snapshots; 0 selects 2048.
 	// A snapshot is also taken once the entries refer to 256 MiB of blobs.
@@ -213,7 +215,10 @@ func (n *Node) GetStatus() Status {
 }
 
 func (n *Node) publishStatus() {
-	n.status.Store(new(n.core.GetStatus()))
+	status := n.core.GetStatus()
+	if previous := n.status.Swap(&status); previous != nil && previous.Leader != status.Leader && n.config.OnLeaderChange != nil {
+		n.config.OnLeaderChange()
+	}
 }
 
 // postEvent runs event in the event loop, unless ctx ends or the replica stops first.
