@@ -124,9 +124,33 @@ func TestDownloadResumesOnTheNextCache(t *testing.T) {
 	}))
 	defer working.Close()
 	// The coordinator has wrong content, and the download starts before the probes have ended.
-	member := startWithCache(t, nil, working.Client(), stalling.Listener.Addr().String(), working.Listener.Addr().String())
+	member := startWithCache(t, nil, &http.Client{Transport: eofOnCancelTransport{working.Client().Transport}}, stalling.Listener.Addr().String(), working.Listener.Addr().String())
 	actual, err := readDelta(t, member, manifest, len(content))
 	require.NoError(t, err)
 	require.Equal(t, content, actual)
 	require.Equal(t, "bytes=100000-", <-ranges)
+}
+
+// eofOnCancelTransport ends each body normally once its request is canceled, as a server does that ends its stream on a disconnection.
+type eofOnCancelTransport struct{ http.RoundTripper }
+
+func (t eofOnCancelTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.RoundTripper.RoundTrip(request)
+	if err == nil {
+		response.Body = eofOnCancelBody{response.Body, request}
+	}
+	return response, err
+}
+
+type eofOnCancelBody struct {
+	io.ReadCloser
+	request *http.Request
+}
+
+func (b eofOnCancelBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if err != nil && b.request.Context().Err() != nil {
+		err = io.EOF
+	}
+	return count, err
 }

@@ -137,7 +137,7 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 		return nil, err
 	}
 	timer.restartTimeout()
-	body := &watchedBody{ReadCloser: response.Body, timer: timer, onRead: onRead}
+	body := &watchedBody{ReadCloser: response.Body, ctx: ctx, timer: timer, onRead: onRead}
 	expectedStatus := http.StatusOK
 	if message.offset > 0 {
 		expectedStatus = http.StatusPartialContent
@@ -200,6 +200,7 @@ func (c *Client) getHTTPClient(message request) *http.Client {
 // watchedBody cancels its request when one Read stalls, or the client leaves the server as slow. Time between reads does not count.
 type watchedBody struct {
 	io.ReadCloser
+	ctx    context.Context
 	timer  *stallTimer
 	onRead func(received transfer) (hasLeftServer bool)
 	// onClose may be nil.
@@ -212,6 +213,9 @@ func (b *watchedBody) Read(buffer []byte) (int, error) {
 	defer b.timer.stopTimeout()
 	startTime := time.Now()
 	count, err := b.ReadCloser.Read(buffer)
+	if errors.Is(err, io.EOF) && b.ctx.Err() != nil { // The server may have ended its stream because of the cancellation.
+		err = context.Cause(b.ctx)
+	}
 	if b.byteCount.Add(int64(count)); count > 0 {
 		b.timer.silence.addSample(time.Since(startTime))
 	}
