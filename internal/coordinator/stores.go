@@ -12,7 +12,7 @@ import (
 
 func (c *coordinator) newStoreSupervisor() *stores.Supervisor {
 	return stores.NewSupervisor(stores.Config{
-		ReplicaCount: len(c.Node.Coordinators), ReadState: c.machine.readState, ListNodes: c.listNodes, Logger: c.Logger,
+		ReplicaCount: len(c.Node.Coordinators), ReadState: c.machine.readState, ListNodes: c.listNodes, ListSlowAddresses: c.pool.ListSlowAddresses, Logger: c.Logger,
 		Exchange: func(ctx context.Context, address, name string, assignment placement.Assignment) (placement.Response, error) {
 			if name == c.Credentials.Name {
 				return placement.Response{Report: c.store.ApplyAssignment(assignment), Name: name, Address: address, Replica: c.Credentials.GetReplica()}, nil

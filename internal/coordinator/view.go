@@ -132,7 +132,9 @@ func newMembershipTask(machine *machine, peers *peerSet) task {
 func (v *viewService) completeView(view round.View) (_ protocol.View, err error) {
 	view.Caches = v.caches.assignCaches(view.View, v.config.LinkMbit)
 	if view.Member.ID != 0 {
-		v.machine.readState(func(state *round.State) { view.Stores = state.Stores.ListUploadAddresses(view.Member.ID) })
+		v.machine.readState(func(state *round.State) {
+			view.Stores, view.Caches = state.Stores.ListUploadAddresses(view.Member.ID), state.Stores.MoveSlowStoresLast(view.Caches)
+		})
 	}
 	if view.UnsignedDisclosure != nil {
 		view.Disclosure, err = signMessage(v.keys, *view.UnsignedDisclosure)

@@ -111,6 +111,12 @@ func (p *Pool) ListAggregators() []protocol.AggregatorStatus {
 	return p.registry.listHealth(p.timeouts.liveness)
 }
 
+// ListSlowAddresses returns the healthy aggregators that get no partitions, because they were repeatedly late.
+func (p *Pool) ListSlowAddresses() []string {
+	_, slow := p.registry.divideWorkers(p.timeouts.liveness)
+	return slow
+}
+
 // PrefetchJob starts to merge the updates that job lists so far, so that MergeJob has little left to do.
 // It blocks only to sample the updates, and a failure only makes MergeJob slower.
 func (r *Merger) PrefetchJob(ctx context.Context, job Job) {

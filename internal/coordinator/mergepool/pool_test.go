@@ -261,6 +261,7 @@ func TestRepeatedlyLateAggregatorGetsNoPartitions(t *testing.T) {
 		cluster.mergeAndCheck(cluster.createJob(strconv.Itoa(round), 1))
 	}
 	require.EqualValues(t, 2, requestCount.Load())
+	require.Contains(t, cluster.pool.ListSlowAddresses(), worker.address)
 }
 
 func TestSilentAggregatorGetsNoPartitions(t *testing.T) {

@@ -136,14 +136,25 @@ func (r *registry) listHealth(timeout time.Duration) []protocol.AggregatorStatus
 
 // listWorkers returns the addresses of the aggregators that may get work, in ascending order.
 func (r *registry) listWorkers(timeout time.Duration) []string {
+	workers, _ := r.divideWorkers(timeout)
+	return workers
+}
+
+func (r *registry) divideWorkers(timeout time.Duration) (punctual, slow []string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	healthy := slices.DeleteFunc(slices.Sorted(maps.Keys(r.records)), func(address string) bool { return r.records[address].getProblem(timeout) != "" })
-	punctual := slices.DeleteFunc(slices.Clone(healthy), func(address string) bool { return time.Now().Before(r.records[address].backoffEnd) })
-	if len(healthy) > 2 && 2*len(punctual) < len(healthy) { // The cause is common, and the rest could not do the work of so many.
-		return healthy
+	for _, address := range healthy {
+		if time.Now().Before(r.records[address].backoffEnd) {
+			slow = append(slow, address)
+		} else {
+			punctual = append(punctual, address)
+		}
 	}
-	return punctual
+	if len(healthy) > 2 && len(punctual) < len(slow) { // The cause is common, and the rest could not do the work of so many.
+		return healthy, nil
+	}
+	return punctual, slow
 }
 
 func (r *registry) listCaches(timeout time.Duration) (caches []Cache) {

@@ -36,6 +36,8 @@ type Config struct {
 	// ListNodes returns the name of each coordinator and "" for each healthy aggregator, by address, and
 	// placement.Observation.Successors.
 	ListNodes func() (names, successors map[string]string)
+	// ListSlowAddresses returns placement.Observation.SlowAddresses.
+	ListSlowAddresses func() []string
 	// Exchange sends an assignment to the node with the given address and name, which may be this one.
 	Exchange        func(ctx context.Context, address, name string, assignment placement.Assignment) (placement.Response, error)
 	CommitDirectory func(context.Context, placement.Directory) error
@@ -103,7 +105,7 @@ func (s *Supervisor) SuperviseStores(ctx context.Context, isLeader bool) error {
 	nodes, successors := s.config.ListNodes()
 	directory := s.GetDirectory()
 	observation, isComplete := s.observeStores(ctx, directory, listAddresses(directory, nodes))
-	observation.ReplicaCount, observation.Successors = s.config.ReplicaCount, successors
+	observation.ReplicaCount, observation.Successors, observation.SlowAddresses = s.config.ReplicaCount, successors, s.config.ListSlowAddresses()
 	next, isChanged := directory.PlanRevision(observation)
 	if !isComplete || !isChanged {
 		return nil
@@ -114,7 +116,7 @@ func (s *Supervisor) SuperviseStores(ctx context.Context, isLeader bool) error {
 	for _, current := range next.Stores {
 		if previous, _ := directory.FindStore(current.Name); previous != current {
 			s.config.Logger.Info("store changed", "store", current.Name, "is_new_process", previous.Instance != current.Instance,
-				"is_unavailable", current.IsUnavailable, "is_abandoned", current.IsAbandoned, "is_leaving", current.IsLeaving, "is_drained", current.IsDrained)
+				"is_unavailable", current.IsUnavailable, "is_abandoned", current.IsAbandoned, "is_slow", current.IsSlow, "is_leaving", current.IsLeaving, "is_drained", current.IsDrained)
 		}
 	}
 	return nil

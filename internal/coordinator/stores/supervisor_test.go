@@ -21,6 +21,7 @@ const storeCount = 4
 
 // testLeader supervises stores of one replica, whose names are their addresses.
 type testLeader struct {
+	slowAddresses []string
 	*Supervisor
 	t     *testing.T
 	state *round.State
@@ -37,6 +38,7 @@ func runLeader(t *testing.T, test func(*testLeader)) {
 		l := &testLeader{t: t, state: round.NewState(), delays: map[string]time.Duration{}, reports: map[string]placement.Report{}, payloadCounts: map[string]int{}}
 		l.Supervisor = NewSupervisor(Config{
 			ReplicaCount: 1, ReadState: func(visit func(*round.State)) { visit(l.state) }, Exchange: l.exchange, Logger: slog.New(slog.DiscardHandler),
+			ListSlowAddresses: func() []string { return l.slowAddresses },
 			ListNodes: func() (names, _ map[string]string) {
 				names = map[string]string{}
 				for index := range storeCount {
@@ -98,6 +100,21 @@ func TestSilentStoreIsUnavailableAfterSecondsAndAbandonedLater(t *testing.T) {
 		delete(l.delays, "aggregator-0")
 		l.runFor(exchangeTimeout + time.Second)
 		require.Equal(t, placement.Store{Name: "aggregator-0", Address: "aggregator-0", Replica: 1}, l.state.Stores.Stores[0])
+	})
+}
+
+func TestSlowStoreTakesNoUploadsWhileItsReplicaHasAnother(t *testing.T) {
+	runLeader(t, func(l *testLeader) {
+		listTargets := func(slowAddresses ...string) []placement.Store {
+			l.slowAddresses = slowAddresses
+			l.runFor(time.Second)
+			return l.state.Stores.ListTargets()[1]
+		}
+		stores := listTargets()
+		require.Equal(t, stores[1:], listTargets("aggregator-0"))
+		require.Equal(t, []string{"other", "aggregator-0"}, l.state.Stores.MoveSlowStoresLast([]string{"aggregator-0", "other"}))
+		require.Equal(t, stores, listTargets())
+		require.Len(t, listTargets("aggregator-0", "aggregator-1", "aggregator-2", "aggregator-3"), len(stores))
 	})
 }
 

@@ -24,6 +24,8 @@ type Store struct {
 	IsUnavailable bool `json:"is_unavailable,omitzero"`
 	// IsAbandoned is true once that has lasted so long that the other stores of its replica should fetch its payloads.
 	IsAbandoned bool `json:"is_abandoned,omitzero"`
+	// IsSlow is true while the leader gives the store no partitions to merge, because it was repeatedly late.
+	IsSlow bool `json:"is_slow,omitzero"`
 	// IsLeaving is true for a store that is being removed, and IsDrained once the other stores of its replica have its payloads.
 	IsLeaving bool `json:"is_leaving,omitzero"`
 	IsDrained bool `json:"is_drained,omitzero"`
@@ -102,6 +104,7 @@ const offloadingStoreCount = 2
 
 // ListTargets includes a coordinator only if its replica has fewer than offloadingStoreCount other stores, or if a majority needs it,
 // or if nothing else in its replica can take over the payloads of the coordinator that it replaces.
+// It includes a slow store only if its replica has no other target.
 func (d Directory) ListTargets() Targets {
 	targets, otherStoreCounts := Targets{}, map[uint64]int{}
 	for _, store := range d.Stores {
@@ -120,7 +123,22 @@ func (d Directory) ListTargets() Targets {
 			}
 		}
 	}
+	for replica, stores := range targets {
+		if fastStores := slices.DeleteFunc(slices.Clone(stores), func(store Store) bool { return store.IsSlow }); len(fastStores) > 0 {
+			targets[replica] = fastStores
+		}
+	}
 	return targets
+}
+
+// MoveSlowStoresLast returns addresses with those of slow stores at the end.
+func (d Directory) MoveSlowStoresLast(addresses []string) []string {
+	for _, store := range d.Stores {
+		if index := slices.Index(addresses, store.Address); store.IsSlow && index >= 0 {
+			addresses = append(slices.Delete(addresses, index, index+1), store.Address)
+		}
+	}
+	return addresses
 }
 
 func (d Directory) isReplacingCoordinator(replica uint64) bool {

@@ -62,6 +62,8 @@ type Observation struct {
 	Responses map[string]Response
 	// Abandoned has the stores that have been unavailable for long.
 	Abandoned map[string]bool
+	// SlowAddresses are those of the aggregators that are repeatedly late.
+	SlowAddresses []string
 	// Successors maps each coordinator that is a member to the one that is replacing it, or to "".
 	Successors map[string]string
 }
@@ -101,7 +103,7 @@ func (d Directory) PlanRevision(observation Observation) (next Directory, isChan
 		if response, isFound := responses[store.Name]; isFound {
 			store.Address, store.Replica, store.Instance = response.Address, response.Replica, response.Instance
 		}
-		store.IsUnavailable = !isAvailable(store.Name)
+		store.IsUnavailable, store.IsSlow = !isAvailable(store.Name), slices.Contains(observation.SlowAddresses, store.Address)
 		store.IsAbandoned = store.IsUnavailable && (store.IsAbandoned || observation.Abandoned[store.Name])
 		wasLeaving := store.IsLeaving
 		if successor, isMember := successors[store.Name]; store.IsCoordinator() {
