@@ -124,6 +124,7 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 		Client: c.newHTTPClient(identity.RoleAggregator), SelfAddress: c.Node.Address, Logger: c.Logger,
 		ReadPayload: c.payloads.readPayload, ProbeAggregator: c.probeAggregator, Worker: c.worker, IsLeader: c.node.IsLeader,
 	})
+	c.stores = c.newStoreSupervisor()
 	c.runs = &runSupervisor{
 		log: c.log, peers: c.peers, keys: c.keys, versions: c.versions, pool: c.pool, logger: c.Logger, services: map[protocol.RunID]*runService{},
 	}
@@ -146,7 +147,6 @@ func (c *coordinator) openStore() (err error) {
 	})
 	c.worker = &merging.Worker{Name: c.Credentials.Name, Client: peers, OpenPayload: c.store.OpenPayload}
 	c.payloads.local = c.store
-	c.stores = c.newStoreSupervisor()
 	return err
 }
 
