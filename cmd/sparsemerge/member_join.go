@@ -54,7 +54,7 @@ attributes them to the thief. Never pass it if the ledger was lost or restored: 
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), memberCommandTimeout)
 		defer cancel()
-		joined, err := member.JoinWithOptions(ctx, *directory, invitation, options)
+		joined, err := member.JoinCluster(ctx, *directory, invitation, options)
 		if err != nil {
 			return err
 		}

@@ -53,7 +53,7 @@ func (a *runAgent) publishAbsence(ctx context.Context, view *timedView, reason s
 		if view.Member.Declining && !a.isStopping.Load() { // The view of a stopping agent may predate its return.
 			return nil
 		}
-		a.logger.Info("announcing the member's absence", "reason", reason)
+		a.store.logger.Info("announcing the member's absence", "reason", reason)
 		return a.cluster.WithdrawFromRun(ctx, view.Run, protocol.Withdrawal{Reason: reason, IsTemporary: true, IsAway: true})
 	}
 	// The cluster may or may not have this update, so the member can send no other. The round must close without it.
@@ -124,6 +124,6 @@ func (a *runAgent) publishDecision(ctx context.Context) error {
 	if refusal == nil {
 		return errors.Join(err, a.publishAbsence(ctx, view, a.getAbsenceReason()))
 	}
-	a.logger.Warn(refusal.Cause, "fix", refusal.Fix)
+	a.store.logger.Warn(refusal.Cause, "fix", refusal.Fix)
 	return errors.Join(err, a.cluster.WithdrawFromRun(ctx, run.ID, protocol.Withdrawal{Reason: refusal.Reason, IsTemporary: true}))
 }

@@ -123,7 +123,7 @@ func (a *agent) startRun(ctx context.Context, experiment string) (*runAgent, err
 	}
 	a.runs[experiment], run.handler = run, run.newHandler(ctx)
 	run.startActivities(ctx, &a.group)
-	a.group.Go(func() { (&ledgerTrimmer{&a.trimMutex, run.store, run.cluster, run.logger}).enforceLedgerLimit(ctx) })
+	a.group.Go(func() { (&ledgerTrimmer{&a.trimMutex, run.store, run.cluster}).enforceLedgerLimit(ctx) })
 	return run, nil
 }
 

@@ -50,7 +50,7 @@ func (f *resultFetcher) handleCandidate(request *http.Request) (any, error) {
 		return nil, convertMissingRun(run, err)
 	}
 	go f.watchCandidate(ctx, run, cancel)
-	f.logger.Info("downloading a version for evaluation", "version", *candidate.Version)
+	f.store.logger.Info("downloading a version for evaluation", "version", *candidate.Version)
 	version, err := f.downloadEarlierVersion(ctx, run, *candidate.Version)
 	if errors.Is(context.Cause(ctx), errCandidateObsolete) {
 		return nil, nil

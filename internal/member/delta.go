@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"log/slog"
 	"math"
 	"os"
 	"time"
@@ -66,7 +65,6 @@ type deltaReceiver struct {
 	tasks       *taskIssuer
 	startPoints *startPointSource
 	planner     *schedule.Planner
-	logger      *slog.Logger
 }
 
 // checkRepeatedDelta refuses a request for an accepted sequence, unless it names the delta that was applied.
@@ -198,7 +196,7 @@ func (d *deltaReceiver) acceptDelta(request DeltaRequest) error {
 		return err
 	}
 	duration := time.Since(startTime)
-	d.logger.Info("delta accepted", "round", request.Round, "sequence", task.Sequence, "has_update", update != nil, "seconds", duration.Seconds())
+	d.store.logger.Info("delta accepted", "round", request.Round, "sequence", task.Sequence, "has_update", update != nil, "seconds", duration.Seconds())
 	// A pipelined trainer is late whenever a step is longer than a round, which no earlier plan would prevent.
 	if trainingEnd := d.tasks.trainingEnd.Swap(nil); trainingEnd != nil && d.store.trainer.getProfile().Mode != ModePipelined {
 		duration = max(duration, time.Since(*trainingEnd))

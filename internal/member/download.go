@@ -3,9 +3,6 @@ package member
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -13,19 +10,6 @@ import (
 	"sparsemerge/internal/client/schedule"
 	"sparsemerge/internal/format/protocol"
 )
-
-// DownloadProgress describes the download in progress.
-type DownloadProgress struct {
-	Name          string `json:"name"`
-	ReceivedBytes int64  `json:"received_bytes"`
-	TotalBytes    int64  `json:"total_bytes"`
-}
-
-// versionSource is a model.PreviewSource that takes compressed checkpoints, and reports the progress of its downloads.
-type versionSource struct {
-	*client.Client
-	progress *atomic.Pointer[DownloadProgress]
-}
 
 // downloader brings the map and the version of a run up to the view.
 type downloader struct {
@@ -35,44 +19,12 @@ type downloader struct {
 	cluster  *client.Client
 	planner  *schedule.Planner
 	retries  *retryLoops
-	logger   *slog.Logger
 
 	// runMutex keeps the state in its run during a download.
 	runMutex       sync.Mutex
+	resumable      *resumableDownloads
 	coordinateMaps coordinateMapStore
 	progress       atomic.Pointer[DownloadProgress]
-}
-
-func (d *downloader) getVersionSource() versionSource { return versionSource{d.cluster, &d.progress} }
-
-func (s versionSource) GetPlan(ctx context.Context, run protocol.RunID, version uint32, from *uint32) (protocol.DownloadPlan, error) {
-	return s.GetCompressedPlan(ctx, run, version, from)
-}
-
-func (s versionSource) OpenDelta(ctx context.Context, manifest protocol.Manifest) (io.ReadCloser, error) {
-	reader, err := s.Client.OpenDelta(ctx, manifest)
-	return s.reportProgress(reader, fmt.Sprint("version ", manifest.Version), manifest.Delta), err
-}
-
-func (s versionSource) OpenCheckpoint(ctx context.Context, run protocol.RunID, plan protocol.DownloadPlan) (io.ReadCloser, error) {
-	reader, err := s.Client.OpenCheckpoint(ctx, run, plan)
-	return s.reportProgress(reader, fmt.Sprint("version ", plan.BaseVersion), plan.Checkpoint), err
-}
-
-func (s versionSource) OpenDownload(ctx context.Context, run protocol.RunID, blob protocol.BlobReference) (io.ReadCloser, error) {
-	reader, err := s.Client.OpenDownload(ctx, run, blob)
-	return s.reportProgress(reader, "preview", blob), err
-}
-
-func (s versionSource) reportProgress(reader io.ReadCloser, name string, blob protocol.BlobReference) io.ReadCloser {
-	var receivedBytes int64
-	return struct {
-		io.Reader
-		io.Closer
-	}{io.TeeReader(reader, client.ByteCounter(func(count int) {
-		receivedBytes += int64(count)
-		s.progress.Store(&DownloadProgress{Name: name, ReceivedBytes: receivedBytes, TotalBytes: blob.Size})
-	})), reader}
 }
 
 // createDownloadContext returns a context that ends with run, or with the member's training window.
@@ -94,7 +46,7 @@ func (d *downloader) downloadView(ctx context.Context, view *timedView) error {
 	}
 	ctx, cancel := d.createDownloadContext(ctx, view.Run) // enterRun needs runMutex.
 	defer cancel()
-	err := errors.Join(d.synchronizeCoordinateMap(ctx), d.synchronizeVersion(ctx, d.getVersionSource(), view))
+	err := errors.Join(d.synchronizeCoordinateMap(ctx), d.synchronizeVersion(ctx, view))
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // The run has been replaced, the window has ended, or the agent stops.
 	}

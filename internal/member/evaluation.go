@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +21,6 @@ type evaluationReporter struct {
 	store   *runStore
 	guard   *sendGuard
 	cluster *client.Client
-	logger  *slog.Logger
 
 	// pendingCount counts the losses that are being sent to the cluster.
 	pendingCount atomic.Int64
@@ -57,7 +55,7 @@ func (e *evaluationReporter) forwardEvaluation(ctx context.Context, request Eval
 	go func() {
 		err := e.sendEvaluation(guardedContext, request, needsPrivateRun)
 		if err != nil {
-			e.logger.Warn("evaluation not delivered", "version", request.Version, "error", err)
+			e.store.logger.Warn("evaluation not delivered", "version", request.Version, "error", err)
 			if guardedContext.Err() != nil {
 				e.isCanceled.Store(true)
 			}

@@ -192,7 +192,7 @@ func TestMemberTrainsAfterAStolenKeyStoredTheLargestMark(t *testing.T) {
 	m := cluster.joinMember("firm", "")
 	_, err := m.connectClient().RecordStateMark(t.Context(), protocol.StateMark{Generation: 1 << 53, ExclusionCount: math.MaxUint64})
 	require.NoError(t, err)
-	_, err = member.JoinCluster(t.Context(), m.directory, cluster.inviteMember(m.name, true), "")
+	_, err = member.JoinCluster(t.Context(), m.directory, cluster.inviteMember(m.name, true), member.JoinOptions{})
 	require.NoError(t, err)
 	cluster.createRun(nil)
 	m.startAgent()

@@ -21,5 +21,6 @@ func newTestAgent(t testing.TB, current *state, cluster *client.Client) *runAgen
 	shared.marks.viewedMark.Store(new(current.getMark()))
 	run := newRunStore(store, "")
 	require.NoError(t, run.cleanDirectory())
-	return shared.newRunAgent(run, newRetryLoops(run, slog.New(slog.DiscardHandler)), cmp.Or(cluster, client.NewClient(client.Config{})))
+	run.logger = slog.New(slog.DiscardHandler)
+	return shared.newRunAgent(run, newRetryLoops(run), cmp.Or(cluster, client.NewClient(client.Config{})))
 }

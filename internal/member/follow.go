@@ -50,7 +50,7 @@ func (a *runAgent) publishView(view client.View, earlierMark *protocol.StateMark
 		a.cluster.SetLeadTime(a.planner.GetReportedLeadTime(view, local.Number))
 	}
 	if previous == nil || previous.RunState != view.RunState || previous.Member.State != view.Member.State {
-		a.logger.Info("connected", "member", view.Member.Name, "member_state", view.Member.State, "run_state", view.RunState)
+		a.store.logger.Info("connected", "member", view.Member.Name, "member_state", view.Member.State, "run_state", view.RunState)
 	}
 	a.store.changes.NotifySubscribers()
 	revocations, isChanged := a.storedRevocations.ComputeUnion(view.Revocations)

@@ -167,7 +167,7 @@ func (c *testCluster) joinMember(name, proxy string) *testMember {
 }
 
 func (c *testCluster) joinMemberAt(directory, name, proxy string) *testMember {
-	joined, err := member.JoinCluster(c.t.Context(), directory, c.inviteMember(name, false), proxy)
+	joined, err := member.JoinCluster(c.t.Context(), directory, c.inviteMember(name, false), member.JoinOptions{Proxy: proxy})
 	require.NoError(c.t, err)
 	m := &testMember{
 		t: c.t, cluster: c, name: name, id: joined.Member, directory: directory, trainer: member.NewTrainerClient(directory),

@@ -26,22 +26,17 @@ func (c Config) getIdentity(key ed25519.PrivateKey) Identity {
 	return Identity{Member: c.Member, Name: c.Name, PublicKey: PublicKey(key[ed25519.SeedSize:])}
 }
 
-// JoinCluster enrols directory with an invitation. The key is generated here and stored before the cluster learns it, so Join
-// can be repeated after any failure. A directory whose key has stopped working keeps its residual and gets a new key.
-// An empty proxy keeps the directory's proxy setting.
-func JoinCluster(ctx context.Context, directory string, invitation protocol.Invitation, proxy string) (Identity, error) {
-	return JoinWithOptions(ctx, directory, invitation, JoinOptions{Proxy: proxy})
-}
-
-// JoinOptions configure JoinWithOptions.
+// JoinOptions configure JoinCluster.
 type JoinOptions struct {
+	// Proxy keeps the directory's setting if it is empty.
 	Proxy string
 	// IsLedgerComplete is the member's statement that its privacy ledger lacks no update of its own. See disownPrivacyMarks.
 	IsLedgerComplete bool
 }
 
-// JoinWithOptions is JoinCluster with further options.
-func JoinWithOptions(ctx context.Context, directory string, invitation protocol.Invitation, options JoinOptions) (Identity, error) {
+// JoinCluster enrols directory with an invitation. The key is generated here and stored before the cluster learns it, so the call
+// can be repeated after any failure. A directory whose key has stopped working keeps its residual and gets a new key.
+func JoinCluster(ctx context.Context, directory string, invitation protocol.Invitation, options JoinOptions) (Identity, error) {
 	proxy := options.Proxy
 	if err := checkProxy(proxy); err != nil {
 		return Identity{}, err

@@ -39,10 +39,10 @@ func TestJoinCanBeRepeatedAndNeverReplacesAWorkingKey(t *testing.T) {
 	t.Parallel()
 	cluster, directory := startCluster(t), t.TempDir()
 	invitation := cluster.inviteMember("firm", false)
-	joined, err := member.JoinCluster(t.Context(), directory, invitation, "")
+	joined, err := member.JoinCluster(t.Context(), directory, invitation, member.JoinOptions{})
 	require.NoError(t, err)
 	checkRepeat := func() {
-		repeated, err := member.JoinCluster(t.Context(), directory, invitation, "")
+		repeated, err := member.JoinCluster(t.Context(), directory, invitation, member.JoinOptions{})
 		require.NoError(t, err)
 		require.Equal(t, joined, repeated)
 	}
@@ -56,20 +56,20 @@ func TestJoinCanBeRepeatedAndNeverReplacesAWorkingKey(t *testing.T) {
 		}
 		unknown := invitation
 		unknown.Token = protocol.NewInvitationToken()
-		_, err = member.JoinCluster(t.Context(), directory, unknown, "")
+		_, err = member.JoinCluster(t.Context(), directory, unknown, member.JoinOptions{})
 		require.ErrorContains(t, err, "is unknown", "the refusal must not delete the accepted key")
 		checkRepeat()
 	}
 
-	_, err = member.JoinCluster(t.Context(), t.TempDir(), invitation, "")
+	_, err = member.JoinCluster(t.Context(), t.TempDir(), invitation, member.JoinOptions{})
 	require.ErrorContains(t, err, "already been used")
-	_, err = member.JoinCluster(t.Context(), directory, cluster.inviteMember("other firm", false), "")
+	_, err = member.JoinCluster(t.Context(), directory, cluster.inviteMember("other firm", false), member.JoinOptions{})
 	require.ErrorContains(t, err, "new member directory")
 	foreign := invitation
 	foreign.ClusterKey = make([]byte, ed25519.PublicKeySize)
-	_, err = member.JoinCluster(t.Context(), directory, foreign, "")
+	_, err = member.JoinCluster(t.Context(), directory, foreign, member.JoinOptions{})
 	require.ErrorContains(t, err, "another cluster")
-	_, err = member.JoinCluster(t.Context(), directory, invitation, "user:secret@proxy")
+	_, err = member.JoinCluster(t.Context(), directory, invitation, member.JoinOptions{Proxy: "user:secret@proxy"})
 	require.ErrorContains(t, err, "proxy is not a URL")
 	require.NotContains(t, err.Error(), "secret")
 	checkRepeat()
@@ -102,7 +102,7 @@ func TestNewKeyKeepsTheResidual(t *testing.T) {
 	m.trainRounds(1)
 	m.agent.KillProcess()
 
-	rejoined, err := member.JoinCluster(t.Context(), m.directory, cluster.inviteMember("firm", true), "")
+	rejoined, err := member.JoinCluster(t.Context(), m.directory, cluster.inviteMember("firm", true), member.JoinOptions{})
 	require.NoError(t, err)
 	require.Equal(t, m.id, rejoined.Member)
 	require.NotEqual(t, rotated.PublicKey, rejoined.PublicKey)
@@ -187,7 +187,7 @@ func TestKeyChangeWithAPendingOutboxLogsNoRefusal(t *testing.T) {
 
 	// A new invitation invalidates the key at once, so this update returns to the residual.
 	leaveOutbox()
-	_, err = member.JoinCluster(t.Context(), m.directory, cluster.inviteMember("firm", true), "")
+	_, err = member.JoinCluster(t.Context(), m.directory, cluster.inviteMember("firm", true), member.JoinOptions{})
 	require.NoError(t, err)
 	m.startAgent()
 	waitForHeartbeats(m)

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"log/slog"
 	"sync"
 
 	"go.etcd.io/bbolt"
@@ -29,7 +28,6 @@ type ledgerTrimmer struct {
 	mutex   *sync.Mutex // of all runs
 	store   *runStore
 	cluster *client.Client
-	logger  *slog.Logger
 }
 
 // enforceLedgerLimit calls trimLedger after each publication until ctx ends.
@@ -39,7 +37,7 @@ func (t *ledgerTrimmer) enforceLedgerLimit(ctx context.Context) {
 	for t.store.waitUntil(ctx, func() bool { view = t.store.view.Load(); return view != nil && view.Manifest != manifest }) {
 		manifest = view.Manifest
 		if err := t.trimLedger(ctx, view); err != nil && ctx.Err() == nil {
-			t.logger.Warn("expired ledger records remain until the next version", "error", err)
+			t.store.logger.Warn("expired ledger records remain until the next version", "error", err)
 		}
 	}
 }
@@ -70,7 +68,7 @@ func (t *ledgerTrimmer) trimLedger(ctx context.Context, view *timedView) error {
 		} else if err != nil {
 			return err
 		} else if isDisputed {
-			t.logger.Error("the cluster's manifest contradicts its receipt or descriptor; run `sparsemerge member evidence`", "run", record.Run, "round", record.Round)
+			t.store.logger.Error("the cluster's manifest contradicts its receipt or descriptor; run `sparsemerge member evidence`", "run", record.Run, "round", record.Round)
 			disputed = append(disputed, LedgerRecord{Event: EventDisputed, Run: record.Run, Round: record.Round, Receipt: record.Receipt, Terms: record.Terms})
 		}
 	}

@@ -117,3 +117,25 @@ func TestTaskWaitsUntilADeletedCoordinateMapIsWholeAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, content, len(cluster.coordinateMap))
 }
+
+func TestDownloadOfAVersionResumesAfterARestart(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startCluster(t), startProxy(t)
+	m := cluster.joinMember("firm", proxy.URL)
+	cluster.parameterCount = catchUpParameterCount
+	cluster.createRun(nil)
+	proxy.downloadAllowance.Store(denseSize * 2 / 3)
+	m.startAgent()
+	partial := m.waitForStatus("half has arrived", func(status member.Status) bool {
+		return status.Download != nil && status.Download.ReceivedBytes > denseSize/2
+	}).Download
+	m.agent.KillProcess()
+	proxy.dropConnections()
+	waitUntil(t, "the proxy has no connection", func() bool { return !proxy.hasConnection() })
+	proxy.isDisconnected.Store(false)
+	proxy.downloadAllowance.Store(unlimitedAllowance)
+	m.startAgent()
+	m.checkVersion(m.waitForTask())
+	require.Less(t, unlimitedAllowance-proxy.downloadAllowance.Load(), partial.TotalBytes-denseSize/4)
+	require.NoDirExists(t, filepath.Join(m.directory, "downloads", "version"))
+}

@@ -23,10 +23,10 @@ func TestRefusedCommandLeavesNoPendingKey(t *testing.T) {
 	t.Parallel()
 	cluster, directory, otherDirectory := startCluster(t), t.TempDir(), t.TempDir()
 	invitation := cluster.inviteMember("firm", false)
-	_, err := member.JoinCluster(t.Context(), directory, invitation, "")
+	_, err := member.JoinCluster(t.Context(), directory, invitation, member.JoinOptions{})
 	require.NoError(t, err)
 
-	_, err = member.JoinCluster(t.Context(), otherDirectory, invitation, "")
+	_, err = member.JoinCluster(t.Context(), otherDirectory, invitation, member.JoinOptions{})
 	require.Equal(t, protocol.CodeBadInvitation, protocol.GetCode(err))
 	require.Empty(t, listPendingKeys(t, otherDirectory))
 

@@ -56,6 +56,13 @@ func (p *testProxy) dropConnections() {
 	}
 }
 
+func (p *testProxy) hasConnection() bool {
+	for range p.connections.Range {
+		return true
+	}
+	return false
+}
+
 func (p *testProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	server, err := new(net.Dialer).DialContext(request.Context(), "tcp", net.JoinHostPort("127.0.0.1", request.URL.Port()))
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -56,10 +55,9 @@ type resultFetcher struct {
 	store       *runStore
 	evaluations *evaluationReporter
 	tasks       *taskIssuer
-	downloads   *downloader
 	cluster     *client.Client
+	resumable   *resumableDownloads
 	getActivity func() activity
-	logger      *slog.Logger
 
 	// finalCandidate is the last candidate of a finished run, until the result is known, which it may be.
 	finalCandidate atomic.Pointer[downloadedVersion]
@@ -134,7 +132,6 @@ func parseRunID(request *http.Request) (run protocol.RunID, err error) {
 }
 
 // checkResult takes a view that was requested after selected. Both reads are linearizable, so the view is not the older one.
-// Coordinators before release 0.5.0 also return a result for a run that is running or was restored.
 func checkResult(run protocol.RunID, selected protocol.RunResult, view protocol.View) error {
 	switch {
 	case view.Run.IsZero():
@@ -158,7 +155,7 @@ func (f *resultFetcher) downloadResult(ctx context.Context, run protocol.RunID, 
 	if local := f.finalCandidate.Load(); local != nil && local.run == run && local.number == selected.Version {
 		return local.content, nil
 	}
-	f.logger.Warn("downloading the run's result", "version", selected.Version, "last_version", selected.LastVersion)
+	f.store.logger.Warn("downloading the run's result", "version", selected.Version, "last_version", selected.LastVersion)
 	return f.downloadEarlierVersion(ctx, run, selected.Version)
 }
 
@@ -168,12 +165,14 @@ func (f *resultFetcher) downloadEarlierVersion(ctx context.Context, run protocol
 	if err != nil {
 		return adapter.Version{}, err
 	}
-	defer f.downloads.progress.Store(nil)
 	earlier, err := model.NewModel(run, specification.ParameterCount)
 	if err != nil {
 		return adapter.Version{}, err
 	}
-	if err := earlier.SynchronizeVersion(ctx, f.downloads.getVersionSource(), version); err != nil {
+	err = f.resumable.runDownload(run, version, func(source model.PreviewSource) error {
+		return earlier.SynchronizeVersion(ctx, source, version)
+	})
+	if err != nil {
 		return adapter.Version{}, fmt.Errorf("download version %d: %w", version, err)
 	}
 	return adapter.Version{Specification: specification, Values: earlier.Values}, nil

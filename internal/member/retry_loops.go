@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -13,8 +12,7 @@ const initialRetryInterval, maximumRetryInterval = 250 * time.Millisecond, 30 * 
 
 // retryLoops repeats the steps of a run after failures, and keeps the last failure for the status.
 type retryLoops struct {
-	store  *runStore
-	logger *slog.Logger
+	store *runStore
 	// unfinishedCount is the number of followCluster loops whose last attempt is in progress or has failed.
 	unfinishedCount atomic.Int32
 	lastError       atomic.Pointer[reportedError]
@@ -26,8 +24,8 @@ type reportedError struct {
 	reportTime time.Time
 }
 
-func newRetryLoops(store *runStore, logger *slog.Logger) *retryLoops {
-	return &retryLoops{store: store, logger: logger, warningLimiter: rate.Sometimes{Interval: 10 * time.Second}}
+func newRetryLoops(store *runStore) *retryLoops {
+	return &retryLoops{store: store, warningLimiter: rate.Sometimes{Interval: 10 * time.Second}}
 }
 
 // followCluster calls apply, which brings the state in line with the view, after each change of either.
@@ -69,5 +67,5 @@ func (r *retryLoops) clearError(view *timedView) {
 func (r *retryLoops) reportError(err error) {
 	message := explainError(err).Error()
 	r.lastError.Store(&reportedError{message: message, reportTime: time.Now()})
-	r.warningLimiter.Do(func() { r.logger.Warn("retrying after a failure", "error", message) })
+	r.warningLimiter.Do(func() { r.store.logger.Warn("retrying after a failure", "error", message) })
 }

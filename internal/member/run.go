@@ -75,7 +75,7 @@ func (a *runAgent) enterRun(ctx context.Context, view *timedView) error {
 	a.downloads.runMutex.Lock()
 	defer a.downloads.runMutex.Unlock()
 	a.cluster.SetRequiredLink(0)
-	a.logger.Info("entering run", "run", run.ID, "parameter_count", run.ParameterCount)
+	a.store.logger.Info("entering run", "run", run.ID, "parameter_count", run.ParameterCount)
 	return a.store.changeState("run", func(next *state) (records []LedgerRecord) {
 		if previous := next.Run.ID; !previous.IsZero() {
 			records = append(records, LedgerRecord{Event: EventRetired, Run: previous})

@@ -5,9 +5,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
-	"log/slog"
 	"math"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,7 +20,6 @@ import (
 // runAgent follows the cluster's view of one run, and connects the components that serve the run's trainer.
 type runAgent struct {
 	key     ed25519.PrivateKey
-	logger  *slog.Logger
 	config  *liveConfig
 	cluster *client.Client
 	planner *schedule.Planner
@@ -52,12 +51,13 @@ func (a *agent) openRun(experiment string) (*runAgent, error) {
 	if err := cmp.Or(err, checkExperiment(a.store.directory, experiment)); err != nil {
 		return nil, err
 	}
-	store, logger := newRunStore(a.store, experiment), a.logger
+	store := newRunStore(a.store, experiment)
+	store.logger = a.logger
 	options := clientOptions{experiment: experiment, lockedDirectory: store.directory, dialContext: store.link.dialCounted}
 	if experiment != "" {
-		options.lockedDirectory, logger = "", logger.With("experiment", experiment) // Only one client stores the key epochs.
+		options.lockedDirectory, store.logger = "", a.logger.With("experiment", experiment) // Only one client stores the key epochs.
 	}
-	retries := newRetryLoops(store, logger)
+	retries := newRetryLoops(store)
 	options.onFailure = func(address string, err error) { retries.reportError(fmt.Errorf("%s: %w", address, err)) }
 	cluster, err := loaded.newClient(a.key, options)
 	if err != nil {
@@ -67,26 +67,30 @@ func (a *agent) openRun(experiment string) (*runAgent, error) {
 }
 
 func (a *agent) newRunAgent(store *runStore, retries *retryLoops, cluster *client.Client) *runAgent {
-	key, logger, marks, planner := a.key, retries.logger, a.marks, new(schedule.Planner)
+	key, marks, planner := a.key, a.marks, new(schedule.Planner)
 	r := &runAgent{
-		key: key, logger: logger, config: a.config, cluster: cluster, planner: planner, store: store, marks: marks, retries: retries,
+		key: key, config: a.config, cluster: cluster, planner: planner, store: store, marks: marks, retries: retries,
 		barrier: &sendBarrier{directory: store.runDirectory}, policy: &policyChecker{store: store, config: a.config}, storedRevocations: a.config.Load().Revocations,
 	}
-	guard := &sendGuard{store: store, restrictions: a.restrictions, barrier: r.barrier, policy: r.policy, logger: logger}
-	r.losses = &lossDetector{store: store, marks: marks, cluster: cluster, logger: logger}
+	guard := &sendGuard{store: store, restrictions: a.restrictions, barrier: r.barrier, policy: r.policy}
+	r.losses = &lossDetector{store: store, marks: marks, cluster: cluster}
 	residuals, versions := &residualStore{store: store, losses: r.losses, planner: planner, key: key}, &versionStore{store: store}
-	r.downloads = &downloader{store: store, versions: versions, config: a.config, cluster: cluster, planner: planner, retries: retries, logger: logger}
+	r.downloads = &downloader{store: store, versions: versions, config: a.config, cluster: cluster, planner: planner, retries: retries}
 	r.startPoints = &startPointSource{store: store, residuals: residuals, versions: versions}
 	r.tasks = &taskIssuer{
 		store: store, marks: marks, losses: r.losses, guard: guard, versions: versions, coordinateMaps: &r.downloads.coordinateMaps,
 		startPoints: r.startPoints, config: a.config, planner: planner,
 	}
-	r.deltas = &deltaReceiver{store: store, marks: marks, guard: guard, residuals: residuals, tasks: r.tasks, startPoints: r.startPoints, planner: planner, logger: logger}
+	r.deltas = &deltaReceiver{store: store, marks: marks, guard: guard, residuals: residuals, tasks: r.tasks, startPoints: r.startPoints, planner: planner}
 	updateTimer := time.AfterFunc(math.MaxInt64, store.changes.NotifySubscribers)
 	r.updates = &updateScheduler{store: store, guard: guard, residuals: residuals, tasks: r.tasks, config: a.config, planner: planner, updateTimer: updateTimer}
-	r.uploads = &uploader{store: store, marks: marks, guard: guard, losses: r.losses, cluster: cluster, key: key, planner: planner, updateTimer: updateTimer, logger: logger}
-	r.evaluations = &evaluationReporter{store: store, guard: guard, cluster: cluster, logger: logger}
-	r.results = &resultFetcher{store: store, evaluations: r.evaluations, tasks: r.tasks, downloads: r.downloads, cluster: cluster, getActivity: r.getActivity, logger: logger}
+	r.uploads = &uploader{store: store, marks: marks, guard: guard, losses: r.losses, cluster: cluster, key: key, planner: planner, updateTimer: updateTimer}
+	r.evaluations = &evaluationReporter{store: store, guard: guard, cluster: cluster}
+	r.results = &resultFetcher{store: store, evaluations: r.evaluations, tasks: r.tasks, cluster: cluster, getActivity: r.getActivity}
+	newDownloads := func(purpose string) *resumableDownloads {
+		return &resumableDownloads{cluster: cluster, progress: &r.downloads.progress, directory: filepath.Join(store.runDirectory, downloadsDirectoryName, purpose)}
+	}
+	r.downloads.resumable, r.results.resumable = newDownloads("version"), newDownloads("result")
 	return r
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -28,7 +27,6 @@ type sendGuard struct {
 	restrictions *restrictionRecorder
 	barrier      *sendBarrier
 	policy       *policyChecker
-	logger       *slog.Logger
 	// discardCount counts the discards of this process.
 	discardCount atomic.Int64
 }
@@ -110,7 +108,7 @@ func (g *sendGuard) applyRestrictions() error {
 	}
 	var records []LedgerRecord
 	if next.Run.Residual != nil {
-		g.logger.Warn("the residual is discarded; saved updates are not affected", "reason", discardReason)
+		g.store.logger.Warn("the residual is discarded; saved updates are not affected", "reason", discardReason)
 		records = append(records, LedgerRecord{Event: EventDiscarded, Run: next.Run.ID, Reason: discardReason})
 	}
 	if task := next.Run.getOpenTask(); task != nil {

@@ -59,7 +59,7 @@ func (d *downloader) recordDownload(byteCount int64, duration time.Duration) {
 			requiredMbit = computeRequiredMbit(min(bytesPerSecond, (float64(byteCount)+float64(round.Plan.ByteLimit))/transferSeconds))
 			remedy = fmt.Sprintf("use a faster link, or ask the operator to lower slowest_link_mbit to %g", requiredMbit)
 		}
-		d.logger.Warn("this member's updates arrive too late to be saved; "+remedy, "expired_reservations", timeoutCount)
+		d.store.logger.Warn("this member's updates arrive too late to be saved; "+remedy, "expired_reservations", timeoutCount)
 	}
 	d.cluster.SetRequiredLink(requiredMbit)
 }

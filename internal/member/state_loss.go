@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"slices"
 
 	"sparsemerge/internal/client"
@@ -15,7 +14,6 @@ type lossDetector struct {
 	store   *runStore
 	marks   *markTracker
 	cluster *client.Client
-	logger  *slog.Logger
 }
 
 // isBehind reports whether the cluster has saved an update of this member that the state does not account for.
@@ -94,7 +92,7 @@ func (d *lossDetector) declareLoss(next state, clusterSavedRound uint32, reason 
 			next.setRun(experiment, run)
 		}
 	}
-	d.logger.Error("state loss: the residual is declared lost and restarts at zero; saved updates are not affected", "reason", reason)
+	d.store.logger.Error("state loss: the residual is declared lost and restarts at zero; saved updates are not affected", "reason", reason)
 	return d.store.commitDirectory("loss", next, records...)
 }
 

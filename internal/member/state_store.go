@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io/fs"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
@@ -117,6 +118,7 @@ type runStore struct {
 	*stateStore
 	experiment, runDirectory, tensorDirectory string
 	trainer                                   trainerActivity
+	logger                                    *slog.Logger
 	view                                      atomic.Pointer[timedView]
 }
 

@@ -21,7 +21,7 @@ func (m *testMember) storeForeignMark(privacySequence uint64) error {
 func (m *testMember) rejoinCluster(isLedgerComplete bool) protocol.Invitation {
 	m.agent.KillProcess()
 	invitation := m.cluster.inviteMember(m.name, true)
-	_, err := member.JoinWithOptions(m.t.Context(), m.directory, invitation, member.JoinOptions{IsLedgerComplete: isLedgerComplete})
+	_, err := member.JoinCluster(m.t.Context(), m.directory, invitation, member.JoinOptions{IsLedgerComplete: isLedgerComplete})
 	require.NoError(m.t, err)
 	return invitation
 }
@@ -63,7 +63,7 @@ func TestDisownedMarksDoNotHideALostLedger(t *testing.T) {
 
 	t.Log("neither the reinvitation nor the statement suffices alone")
 	invitation := m.rejoinCluster(false)
-	_, err := member.JoinWithOptions(t.Context(), m.directory, invitation, member.JoinOptions{IsLedgerComplete: true})
+	_, err := member.JoinCluster(t.Context(), m.directory, invitation, member.JoinOptions{IsLedgerComplete: true})
 	require.ErrorContains(t, err, "needs a new one")
 	m.requireLostLedger()
 

@@ -7,7 +7,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"sparsemerge/internal/client"
@@ -50,7 +49,6 @@ type uploader struct {
 	key         ed25519.PrivateKey
 	planner     *schedule.Planner
 	updateTimer *time.Timer
-	logger      *slog.Logger
 }
 
 // selectUpload returns the due update if the marks allow its upload, or nil. The caller checks isSendingBlocked.
@@ -218,7 +216,7 @@ func (u *uploader) recordOutcome(update *outbox.Update, isSaved bool, receipt *p
 	if err := u.store.commitState(string(record.Event), next, record); err != nil {
 		return err
 	}
-	u.logger.Info("update resolved", "round", update.Round, "outcome", record.Event, "bytes", len(update.Content))
+	u.store.logger.Info("update resolved", "round", update.Round, "outcome", record.Event, "bytes", len(update.Content))
 	return nil
 }
 

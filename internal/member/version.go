@@ -21,13 +21,18 @@ func (s *runStore) needsExactVersion(view *timedView) bool {
 }
 
 // synchronizeVersion advances the local version or preview towards the view's. Its commit causes the next call.
-func (d *downloader) synchronizeVersion(ctx context.Context, source model.PreviewSource, view *timedView) error {
+func (d *downloader) synchronizeVersion(ctx context.Context, view *timedView) error {
 	run, isExact := &d.store.getState().Run, d.store.needsExactVersion(view)
 	local := run.Version
 	if local != nil && local.Number == view.Version && local == d.versions.verified.Load() && (!isExact || !local.IsPreview) && !d.versions.isCheckpointDue(run, local) {
 		return nil
 	}
-	defer d.progress.Store(nil)
+	return d.resumable.runDownload(run.ID, view.Version, func(source model.PreviewSource) error { return d.takeStep(ctx, source, view, isExact) })
+}
+
+// takeStep stores the next version or preview on the way to the view's.
+func (d *downloader) takeStep(ctx context.Context, source model.PreviewSource, view *timedView, isExact bool) error {
+	local := d.store.getState().Run.Version
 	startTime, startBytes := time.Now(), d.store.link.bytesReceived.Load()
 	change, err := downloadChange(ctx, source, local, view, isExact)
 	if err != nil {
@@ -43,7 +48,7 @@ func (d *downloader) synchronizeVersion(ctx context.Context, source model.Previe
 	if next.IsPreview {
 		message = "preview verified"
 	}
-	d.logger.Info(message, "version", next.Number, "bytes", receivedBytes, "seconds", time.Since(startTime).Seconds())
+	d.store.logger.Info(message, "version", next.Number, "bytes", receivedBytes, "seconds", time.Since(startTime).Seconds())
 	if change == nil {
 		transferTime = time.Since(startTime)
 	}
@@ -129,7 +134,7 @@ func (d *downloader) advanceVersion(ctx context.Context, source model.PreviewSou
 	}
 	weights := &model.Model{Run: run.ID, Partitioning: partitioning}
 	if err := d.versions.takeLocalVersion(run, weights); err != nil {
-		d.logger.Warn("the stored version is unusable and is downloaded again", "error", err)
+		d.store.logger.Warn("the stored version is unusable and is downloaded again", "error", err)
 	}
 	next, logEntry := run.Version, []byte(nil)
 	switch {

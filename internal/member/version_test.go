@@ -95,14 +95,14 @@ func TestVersionIsHeldOnlyIfItsChainAndWeightsVerify(t *testing.T) {
 		"but its manifest states": func(manifest *protocol.Manifest) { manifest.Scale /= 2 },
 	} {
 		alter(&fixture.source.manifest)
-		require.ErrorContains(t, fixture.agent.downloads.synchronizeVersion(t.Context(), fixture.source, view), expectedError)
+		require.ErrorContains(t, fixture.agent.downloads.takeStep(t.Context(), fixture.source, view, true), expectedError)
 		require.Zero(t, fixture.agent.store.getState().Run.Version.Number)
 		fixture.source.manifest = original
 	}
 	otherView := *view
 	otherView.Manifest[0]++
-	require.ErrorContains(t, fixture.agent.downloads.synchronizeVersion(t.Context(), fixture.source, &otherView), "but the view names")
-	require.NoError(t, fixture.agent.downloads.synchronizeVersion(t.Context(), fixture.source, view))
+	require.ErrorContains(t, fixture.agent.downloads.takeStep(t.Context(), fixture.source, &otherView, true), "but the view names")
+	require.NoError(t, fixture.agent.downloads.takeStep(t.Context(), fixture.source, view, true))
 	stored, err := readState(fixture.agent.store.directory)
 	require.NoError(t, err)
 	require.Equal(t, &localVersion{Number: 1, Manifest: view.Manifest, Weights: original.Weights}, stored.Run.Version)
@@ -120,7 +120,7 @@ func BenchmarkSynchronizeVersion(b *testing.B) {
 				b.StopTimer()
 				view := fixture.publishVersion(b)
 				b.StartTimer()
-				require.NoError(b, fixture.agent.downloads.synchronizeVersion(b.Context(), fixture.source, view))
+				require.NoError(b, fixture.agent.downloads.takeStep(b.Context(), fixture.source, view, true))
 			}
 		})
 	}

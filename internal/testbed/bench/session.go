@@ -156,7 +156,7 @@ func (s *Session) startAgent(ctx context.Context, name string, invitation protoc
 			return nil, err
 		}
 	}
-	identity, err := member.JoinCluster(ctx, dataDirectory, invitation, proxy)
+	identity, err := member.JoinCluster(ctx, dataDirectory, invitation, member.JoinOptions{Proxy: proxy})
 	if err != nil {
 		return nil, fmt.Errorf("enrol %s: %w", name, err)
 	}
