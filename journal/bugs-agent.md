@@ -342,3 +342,25 @@ looks like an old copy.
 
 **Test.** `TestUnresolvedOutboxIsNotReplacedInALaterRound`. Its first version passed without the fix, because the upload that was still being retried
 resolved the outbox first.
+
+## A task named a coordinate map that was still empty
+
+**Found by** CI, under the race detector. **Cause.** After the file's deletion the agent still remembered it as verified, and tested only whether its path existed.
+The new download then created that path. **Fix.** A download first forgets the file. **Test.** `TestTaskWaitsUntilADeletedCoordinateMapIsWholeAgain`.
+
+## A lagging substitute sent nothing
+
+**Found by** CI. The test was first weakened to avoid the stall, which was wrong.
+
+**Cause.** The agent recognized a call for substitutes by its task of that round having been on standby. A member that is too far behind gets no task. If its late delta
+had been saved in the previous round, it had neither a miss nor an unsent delta. The rules for slow links and long steps did not apply either, because they need the target, which has passed at the call.
+
+**Fix.** The view says `substitute`. Such a member sends from its residual if it gets no task or is in a long step, for four rounds after its last delta.
+
+**A wrong first fix** dropped the condition on the target. A selected member then sent too, and a run whose only member was behind advanced without training.
+
+**Test.** `TestMemberThatIsTooFarBehindForATaskServesAsASubstitute`. A lock on `hold.lock` orders the delta and the update, in place of their timing.
+
+## The coordinate map never came from a cache
+
+**Found by** reading, when its resumable download became that of every blob. Its list of caches was empty, so each member got the map from a coordinator.

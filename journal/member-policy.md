@@ -27,7 +27,7 @@ The agent checks signed data before each task, upload and loss: the specificatio
 So the first run's rule is recorded with its largest roster, and applied to the smaller of that and the current roster.
 
 Another base model or objective counts as disclosing more. Nothing orders models by what they memorize, and another objective reads other records.
-A model is identified by its name only, so another revision or adapter layout passes.
+A model is identified by its name and, if the first run had one, its revision. A name alone allows every revision, so existing policies keep their meaning. Another adapter layout passes.
 
 ## Costs
 
