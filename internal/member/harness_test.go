@@ -347,10 +347,12 @@ func (m *testMember) checkConservation() {
 	})
 	precedingRounds, hadOutbox, isSelected := map[uint32]uint32{}, map[uint32]bool{}, false
 	for _, record := range slices.DeleteFunc(snapshot.Records, func(record member.LedgerRecord) bool { return record.Run != m.cluster.run }) {
-		if record.Event == member.EventAccepted {
+		switch record.Event {
+		case member.EventAccepted:
 			precedingRounds[record.Round], hadOutbox[record.Round] = savedRound, isSelected
-		} else if record.Event == member.EventSaved {
+		case member.EventSaved:
 			savedRound = record.Round
+		default:
 		}
 		isSelected = record.Event == member.EventSelected
 	}
