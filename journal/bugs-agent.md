@@ -79,7 +79,7 @@ A version that is read from disk to be advanced is always hashed.
 
 **Cost.** One more flag in the local protocol. If `trained-contracts.v1.npy` is replaced under a running trainer, nothing is sent until its next scan.
 
-**Tests.** `test_task_request_that_outlasts_the_locks_of_its_trainer_discards_nothing` and `TestDeltaOfAnExitedTrainerIsHeldAndDiscardsNothing`.
+**Tests.** `test_task_request_that_outlasts_the_locks_of_its_trainer_discards_nothing` and `TestDeltaOfAnExitedTrainerIsBlockedAndDiscardsNothing`.
 
 ## A full disk was reported as a slow link
 

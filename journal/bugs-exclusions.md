@@ -242,7 +242,7 @@ byte-range write lock, which needs write access (flock(2)).
 
 **Fix.** The probe opens the file for writing.
 
-**Test.** `TestHoldLockPermitsAWriteLock` takes that byte-range lock on a local file.
+**Test.** `TestBarrierLockPermitsAWriteLock` takes that byte-range lock on a local file.
 
 ## `member rotate-key` uploaded an update that was held back
 
@@ -271,7 +271,7 @@ the upload, and the command returned only an outbox that the marks allowed it to
 
 **Cost.** A held outbox whose last byte was sent still misses its round unless the cluster has it.
 
-**Tests.** `TestKeyRotationReturnsAHeldOutboxAndRepeatsItsRound` and `TestKeyRotationReturnsAPrivateOutboxWithAnUnrecordedMark`.
+**Tests.** `TestKeyRotationReturnsABlockedOutboxAndRepeatsItsRound` and `TestKeyRotationReturnsAPrivateOutboxWithAnUnrecordedMark`.
 
 ## A new link in an excluded `.private` or `Trash` withdrew nothing
 
@@ -464,7 +464,7 @@ afterwards ends the hold. That also ends the pause between two checks, which was
 
 **Limit.** An upload that ends in the first 10 s of the pause is not stopped.
 
-**Tests.** `TestMonitorWithoutHeartbeatHoldsTransfersAndCausesNoDiscard` and `python/tests/test_monitor_heartbeat.py`.
+**Tests.** `TestMonitorWithoutHeartbeatBlocksTransfersAndCausesNoDiscard` and `python/tests/test_monitor_heartbeat.py`.
 
 ## Training on a removed contract was sent
 
@@ -488,7 +488,7 @@ thread: the trainer reads the corpus meanwhile.
 2 million. A network share was not measured; there each file can cost a round trip, and a check that is longer than a round makes each delta late.
 A round has one or two checks, and the thread is busy for a quarter of the time. An upload that ends before a check reaches the file is not stopped.
 
-**Test.** `TestHoldStopsEveryTransferAndDiscardsOnlyAfterAnAbandonedScan`; `test_trainer_lifecycle.py`; `test_member_lifecycle.py`.
+**Test.** `TestBarrierStopsEveryTransferAndDiscardsOnlyAfterAnAbandonedScan`; `test_trainer_lifecycle.py`; `test_member_lifecycle.py`.
 
 ## A new name of an excluded file stopped the trainer if it had a copy
 
@@ -655,9 +655,9 @@ A trainer whose monitor ends, as between two runs, starts a hold. A marker that 
 directory loses the residual once. A directory that only other trainers have used has no such file. A suspended process (SIGSTOP) keeps its lock.
 
 **Tests.** `test_separate_agent_sends_nothing_between_a_killed_trainer_and_its_restart`, `test_hold_begins_when_the_monitor_ends` and
-`TestUnmonitoredContractsHoldTransfersUntilAnotherTrainerContinues`.
+`TestUnmonitoredContractsBlockTransfersUntilAnotherTrainerContinues`.
 
-**Second reading.** An independent model found `TestHoldLockPermitsAWriteLock` as strict as before, because only the name of the called function changed.
+**Second reading.** An independent model found `TestBarrierLockPermitsAWriteLock` as strict as before, because only the name of the called function changed.
 It also found two regressions: a [discard after a stop](bugs-agent.md#the-last-request-of-a-stopped-trainer-discarded-the-residual) and a [stall after a key rotation](bugs-exclusions.md#a-round-waited-for-its-deadline-after-member-rotate-key).
 
 ## A start on an unmounted share forgot the names of excluded files

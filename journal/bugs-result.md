@@ -150,7 +150,7 @@ so another member's request does not make the result final meanwhile.
 
 **Cost.** A trainer gets the result only after the hold. If it exits after the 503 while its agent keeps running, the result can wait for it until the deadline.
 
-**Test.** `TestLossThatAHoldRefusesFailsTheNextRequestForTheResult`.
+**Test.** `TestLossThatABarrierRefusesFailsTheNextRequestForTheResult`.
 
 ## A member was idle before its last loss had arrived
 

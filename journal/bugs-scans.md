@@ -13,7 +13,7 @@ Each entry describes the code of its time. Independent models found most of thes
 
 **Fix.** Only a hold that a running process has locked does that. After an abandoned scan the loss is still refused, so that member's vote is missing.
 
-**Test.** `TestLossThatAnAbandonedScanRefusesDoesNotBlockTheResult`. `TestLossThatAHoldRefusesFailsTheNextRequestForTheResult` had asserted the loop with an abandoned scan.
+**Test.** `TestLossThatAnAbandonedScanRefusesDoesNotBlockTheResult`. `TestLossThatABarrierRefusesFailsTheNextRequestForTheResult` had asserted the loop with an abandoned scan.
 It now takes the lock, as the finder prescribed, with the same assertions.
 Another independent model found it as strict as before. `TestLossThatARunningScanRefusesFailsTheNextRequestForTheResult` covers the one of its seven mutants that had passed.
 

@@ -188,7 +188,7 @@ func TestLossThatARunningScanRefusesFailsTheNextRequestForTheResult(t *testing.T
 	})
 }
 
-func TestLossThatAHoldRefusesFailsTheNextRequestForTheResult(t *testing.T) {
+func TestLossThatABarrierRefusesFailsTheNextRequestForTheResult(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newOutageFixture(t, 0)
 		lock, err := os.Create(filepath.Join(f.store.directory, barrierLockFileName))

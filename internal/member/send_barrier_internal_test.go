@@ -11,7 +11,7 @@ import (
 )
 
 // NFS implements an exclusive flock as this byte-range lock.
-func TestHoldLockPermitsAWriteLock(t *testing.T) {
+func TestBarrierLockPermitsAWriteLock(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, barrierLockFileName), nil, 0o600))
@@ -21,7 +21,7 @@ func TestHoldLockPermitsAWriteLock(t *testing.T) {
 	require.NoError(t, syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}))
 }
 
-func TestLockAndPendingScanEachHoldTransfers(t *testing.T) {
+func TestLockAndPendingScanEachBlockTransfers(t *testing.T) {
 	t.Parallel()
 	barrier := &sendBarrier{directory: t.TempDir()}
 	require.False(t, barrier.isActive())
@@ -37,7 +37,7 @@ func TestLockAndPendingScanEachHoldTransfers(t *testing.T) {
 	require.True(t, barrier.isActive())
 }
 
-func TestUnmonitoredContractsHoldTransfersUntilAnotherTrainerContinues(t *testing.T) {
+func TestUnmonitoredContractsBlockTransfersUntilAnotherTrainerContinues(t *testing.T) {
 	t.Parallel()
 	barrier := &sendBarrier{directory: t.TempDir()}
 	discardPath := filepath.Join(barrier.directory, discardRequestFileName)
@@ -57,7 +57,7 @@ func TestUnmonitoredContractsHoldTransfersUntilAnotherTrainerContinues(t *testin
 	require.False(t, barrier.isActive())
 }
 
-func TestMonitorWithoutHeartbeatHoldsTransfersAndCausesNoDiscard(t *testing.T) {
+func TestMonitorWithoutHeartbeatBlocksTransfersAndCausesNoDiscard(t *testing.T) {
 	t.Parallel()
 	barrier := &sendBarrier{directory: t.TempDir()}
 	lock, err := os.Create(filepath.Join(barrier.directory, trainedContractsFileName))

@@ -24,7 +24,7 @@ func (m *testMember) beginScan() (lock *os.File) {
 	return lock
 }
 
-func TestHoldStopsEveryTransferAndDiscardsOnlyAfterAnAbandonedScan(t *testing.T) {
+func TestBarrierStopsEveryTransferAndDiscardsOnlyAfterAnAbandonedScan(t *testing.T) {
 	t.Parallel()
 	for name, isAbandoned := range map[string]bool{"finished scan": false, "abandoned scan": true} {
 		t.Run(name, func(t *testing.T) {
@@ -123,7 +123,7 @@ func (m *testMember) submitUnmonitoredDelta(task *member.Task) (resumeMonitoring
 	}
 }
 
-func TestDeltaOfAnExitedTrainerIsHeldAndDiscardsNothing(t *testing.T) {
+func TestDeltaOfAnExitedTrainerIsBlockedAndDiscardsNothing(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	m := cluster.joinMember("firm", "")
@@ -141,7 +141,7 @@ func TestDeltaOfAnExitedTrainerIsHeldAndDiscardsNothing(t *testing.T) {
 	require.Zero(t, m.countEvents(member.EventDiscarded))
 }
 
-func TestKeyRotationReturnsAHeldOutboxAndRepeatsItsRound(t *testing.T) {
+func TestKeyRotationReturnsABlockedOutboxAndRepeatsItsRound(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	m := cluster.joinMember("firm", "")

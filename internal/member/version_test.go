@@ -85,7 +85,7 @@ func (f *versionFixture) publishVersion(t testing.TB) *timedView {
 	return view
 }
 
-func TestVersionIsHeldOnlyIfItsChainAndWeightsVerify(t *testing.T) {
+func TestVersionIsStoredOnlyIfItsChainAndWeightsVerify(t *testing.T) {
 	fixture := newVersionFixture(t, 100_000)
 	fixture.agent.store.trainer.readsFiles.Store(true)
 	view := fixture.publishVersion(t)

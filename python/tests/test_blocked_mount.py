@@ -12,7 +12,7 @@ from test_changes_during_scan import changes
 from test_exclusions import create_link, enter_directory, scan_texts, write_files
 from test_share_outages import ORIGINAL, arguments
 
-from sparsemerge.agent.update_hold import UpdateHold
+from sparsemerge.agent.send_barrier import SendBarrier
 from sparsemerge.commands import corpus_monitor
 from sparsemerge.commands.corpus_monitor import monitor_corpus
 from sparsemerge.documents import access_thread
@@ -67,7 +67,7 @@ def mount(arguments, monkeypatch):
     signal.signal(signal.SIGUSR1, previous_handler)
 
 
-def is_held():
+def is_blocked():
     with Path("member/hold.lock").open() as lock_file:
         try:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -84,15 +84,15 @@ def wait_until(condition):
 
 
 @pytest.mark.parametrize(("path", "description"), [(MOUNT_POINT, MOUNT_POINT), (ORIGINAL, "a contract below data")])
-def test_blocked_check_holds_updates_and_names_the_path(arguments, mount, path, description, caplog):
-    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+def test_blocked_check_blocks_updates_and_names_the_path(arguments, mount, path, description, caplog):
+    with monitor_corpus(arguments, SendBarrier(arguments.directory), None) as monitor:
         Path("member/discard-residual").unlink()
         mount.path = path
         mount.is_responsive.clear()
-        wait_until(is_held)
+        wait_until(is_blocked)
         wait_until(lambda: f"{description}, whose file system does not respond" in caplog.text)
         mount.is_responsive.set()
-        wait_until(lambda: not is_held())
+        wait_until(lambda: not is_blocked())
         monitor.check_contracts()
     assert not Path("member/discard-residual").exists()
 
@@ -100,36 +100,36 @@ def test_blocked_check_holds_updates_and_names_the_path(arguments, mount, path, 
 @pytest.mark.parametrize(
     "withdraw_file", [Path(ORIGINAL).unlink, lambda: create_link("data/Litigation/link", "../Share")]
 )
-def test_hold_does_not_end_after_a_withdrawal_during_a_blocked_check(arguments, mount, withdraw_file):
-    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+def test_barrier_does_not_end_after_a_withdrawal_during_a_blocked_check(arguments, mount, withdraw_file):
+    with monitor_corpus(arguments, SendBarrier(arguments.directory), None) as monitor:
         mount.is_responsive.clear()
-        wait_until(is_held)
+        wait_until(is_blocked)
         withdraw_file()
         mount.is_responsive.set()
-        wait_until(lambda: Path("member/scan-pending").exists() or not is_held())
-        assert is_held()
+        wait_until(lambda: Path("member/scan-pending").exists() or not is_blocked())
+        assert is_blocked()
         with pytest.raises(ContractWithdrawnError):
             monitor.check_contracts()
 
 
 def test_blocked_check_does_not_lengthen_the_next_pause(arguments, mount, monkeypatch):
-    with monitor_corpus(arguments, UpdateHold(arguments.directory), None):
+    with monitor_corpus(arguments, SendBarrier(arguments.directory), None):
         mount.is_responsive.clear()
-        wait_until(is_held)
+        wait_until(is_blocked)
         get_time = time.monotonic
         monkeypatch.setattr(corpus_monitor.time, "monotonic", lambda: get_time() + 3600)
         mount.is_responsive.set()
-        wait_until(lambda: not is_held())
+        wait_until(lambda: not is_blocked())
         Path(ORIGINAL).unlink()
         wait_until(Path("member/scan-pending").exists)
 
 
-def test_hold_ends_although_each_check_blocks(arguments, mount):
-    with monitor_corpus(arguments, UpdateHold(arguments.directory), None):
+def test_barrier_ends_although_each_check_blocks(arguments, mount):
+    with monitor_corpus(arguments, SendBarrier(arguments.directory), None):
         mount.timeout_seconds = 1
         mount.is_responsive.clear()
-        wait_until(is_held)
-        wait_until(lambda: not is_held())
+        wait_until(is_blocked)
+        wait_until(lambda: not is_blocked())
 
 
 def test_check_is_not_repeated_if_the_previous_one_blocked_too(arguments, mount, monkeypatch):
@@ -139,7 +139,7 @@ def test_check_is_not_repeated_if_the_previous_one_blocked_too(arguments, mount,
         time.sleep(0.1)
         wait_until(lambda: threading.current_thread().was_blocked)
 
-    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+    with monitor_corpus(arguments, SendBarrier(arguments.directory), None) as monitor:
         monitor.close()
         monkeypatch.setattr(monitor, "_find_change", block_access)
         for expected_count in (2, 1):
@@ -149,7 +149,7 @@ def test_check_is_not_repeated_if_the_previous_one_blocked_too(arguments, mount,
 
 
 def test_stop_signal_ends_a_blocked_check_of_the_main_thread(arguments, mount):
-    with pytest.raises(KeyboardInterrupt), monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+    with pytest.raises(KeyboardInterrupt), monitor_corpus(arguments, SendBarrier(arguments.directory), None) as monitor:
         monitor.close()
         mount.block_and_interrupt()
         monitor.check_contracts()
@@ -165,7 +165,7 @@ def test_stop_signal_ends_a_blocked_start(arguments, mount, start):
     mount.block_and_interrupt()
     with pytest.raises(KeyboardInterrupt):
         if start == "monitor":
-            with monitor_corpus(arguments, UpdateHold(arguments.directory), None):
+            with monitor_corpus(arguments, SendBarrier(arguments.directory), None):
                 pass
         else:
             scan_texts("claim.txt")

@@ -10,7 +10,7 @@ from test_corpus import list_texts
 from test_exclusions import PUBLIC, enter_directory, scan_texts, write_files
 from test_share_outages import ORIGINAL, PROBLEMS_PATH, arguments
 
-from sparsemerge.agent.update_hold import UpdateHold
+from sparsemerge.agent.send_barrier import SendBarrier
 from sparsemerge.commands.corpus_monitor import monitor_corpus
 from sparsemerge.commands.scan import open_corpus, run_scan
 from sparsemerge.documents import parallel_reading
@@ -71,7 +71,7 @@ def test_file_that_is_overwritten_between_its_listing_and_its_read_is_not_used(c
     arguments.exclude = ["Litigation"]
     monkeypatch.setattr(parallel_reading, "read_file", overwrite_and_read)
     if command == "train":
-        with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+        with monitor_corpus(arguments, SendBarrier(arguments.directory), None) as monitor:
             assert list_texts(monitor._corpus) == PUBLIC
     else:
         with open_corpus(arguments) as corpus:

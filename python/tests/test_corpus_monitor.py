@@ -10,7 +10,7 @@ from unittest import mock
 import pytest
 from scan_arguments import create_arguments
 
-from sparsemerge.agent.update_hold import UpdateHold
+from sparsemerge.agent.send_barrier import SendBarrier
 from sparsemerge.commands.corpus_monitor import monitor_corpus
 from sparsemerge.commands.scan import open_corpus
 from sparsemerge.documents import identities, listing
@@ -28,7 +28,7 @@ def arguments(tmp_path):
 
 
 @pytest.mark.parametrize(("change_count", "expected_count"), [(1, 3), (100, 1)])
-def test_hold_ends_although_a_file_changes_during_scans(arguments, monkeypatch, change_count, expected_count):
+def test_barrier_ends_although_a_file_changes_during_scans(arguments, monkeypatch, change_count, expected_count):
     def scan_and_append(*values):
         summary = scan_files(*values)
         if texts:
@@ -36,12 +36,12 @@ def test_hold_ends_although_a_file_changes_during_scans(arguments, monkeypatch, 
                 print(json.dumps({"text": texts.pop()}), file=file)
         return summary
 
-    hold, directory = UpdateHold(arguments.directory), arguments.directory
-    with monitor_corpus(arguments, hold, None):
+    barrier, directory = SendBarrier(arguments.directory), arguments.directory
+    with monitor_corpus(arguments, barrier, None):
         (directory / "discard-residual").unlink()
     scan_files, texts = Corpus.scan_files, [f"record {index}" for index in range(change_count)]
     monkeypatch.setattr(Corpus, "scan_files", scan_and_append)
-    with monitor_corpus(arguments, hold, None) as monitor:
+    with monitor_corpus(arguments, barrier, None) as monitor:
         monitor.check_contracts()
         assert not (directory / "scan-pending").exists()
         assert monitor._corpus.count_contracts() == expected_count
@@ -59,7 +59,7 @@ def test_stop_signal_does_not_wait_for_a_blocked_check(arguments, monkeypatch):
         return iter([False])
 
     def interrupt_trainer():
-        with monitor_corpus(arguments, UpdateHold(arguments.directory), None):
+        with monitor_corpus(arguments, SendBarrier(arguments.directory), None):
             is_blocked.wait()
             raise KeyboardInterrupt
 
@@ -72,7 +72,7 @@ def test_stop_signal_does_not_wait_for_a_blocked_check(arguments, monkeypatch):
 
 
 def test_check_in_another_thread_finds_a_change_and_leaves_it_to_the_trainer(arguments):
-    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor, ThreadPoolExecutor() as threads:
+    with monitor_corpus(arguments, SendBarrier(arguments.directory), None) as monitor, ThreadPoolExecutor() as threads:
         assert not threads.submit(monitor.find_change).result()
         (arguments.data / "lease.txt").unlink()
         assert threads.submit(monitor.find_change).result()
@@ -90,24 +90,24 @@ def test_data_link_with_a_new_target_withdraws_the_missing_contracts(arguments, 
     for name in ("lease", "new"):
         (export / f"{name}.txt").write_text(name)
     (link := tmp_path / "current").symlink_to(arguments.data)
-    arguments.data, hold = link, UpdateHold(arguments.directory)
-    with monitor_corpus(arguments, hold, None) as monitor:
+    arguments.data, barrier = link, SendBarrier(arguments.directory)
+    with monitor_corpus(arguments, barrier, None) as monitor:
         (tmp_path / "next").symlink_to(export)
         (tmp_path / "next").replace(link)
         with pytest.raises(ContractWithdrawnError):
             monitor.check_contracts()
-    with monitor_corpus(arguments, hold, monitor.file_keys) as monitor:
+    with monitor_corpus(arguments, barrier, monitor.file_keys) as monitor:
         assert list_texts(monitor._corpus) == {"lease"}
 
 
 def test_scan_of_another_command_does_not_change_the_files_of_a_run(arguments):
-    hold = UpdateHold(arguments.directory)
-    with monitor_corpus(arguments, hold, None) as monitor:
+    barrier = SendBarrier(arguments.directory)
+    with monitor_corpus(arguments, barrier, None) as monitor:
         (arguments.directory / "discard-residual").unlink()
     (arguments.data / "new.txt").write_text("new")
     with open_corpus(argparse.Namespace(**vars(arguments) | {"scan_only": True, "exclude": ["lease.txt"]})):
         pass
-    with monitor_corpus(arguments, hold, monitor.file_keys) as monitor:
+    with monitor_corpus(arguments, barrier, monitor.file_keys) as monitor:
         assert list_texts(monitor._corpus) == {"lease", "record"}
     assert not (arguments.directory / "discard-residual").exists()
 
@@ -116,14 +116,14 @@ def test_check_does_not_need_the_working_directory(arguments, tmp_path, monkeypa
     (working_directory := tmp_path / "job").mkdir()
     monkeypatch.chdir(working_directory)
     arguments.exclude = ["lease.txt"]
-    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+    with monitor_corpus(arguments, SendBarrier(arguments.directory), None) as monitor:
         working_directory.rmdir()
         monitor.check_contracts()
         assert not (arguments.directory / "scan-pending").exists()
 
 
-def test_hold_begins_when_the_monitor_ends(arguments):
-    with monitor_corpus(arguments, UpdateHold(arguments.directory), None):
+def test_barrier_begins_when_the_monitor_ends(arguments):
+    with monitor_corpus(arguments, SendBarrier(arguments.directory), None):
         pass
     with (arguments.directory / "hold.lock").open() as lock_file, pytest.raises(BlockingIOError):
         fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -135,7 +135,7 @@ def test_new_excluded_link_withdraws_its_target(arguments, link_name):
         (arguments.data / name).mkdir()
     (arguments.data / "Acme/loan.txt").write_text("loan")
     arguments.exclude, link = ["Litigation"], arguments.data / link_name
-    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+    with monitor_corpus(arguments, SendBarrier(arguments.directory), None) as monitor:
         link.parent.mkdir(exist_ok=True)
         link.symlink_to(arguments.data / "Acme")
         with pytest.raises(ContractWithdrawnError):
@@ -156,7 +156,7 @@ def test_new_link_withdraws_its_target_by_each_route(arguments, pattern, link_na
     if is_target_linked:
         (arguments.data / "Share").symlink_to(target)
     arguments.exclude, link = [pattern], arguments.data / link_name
-    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+    with monitor_corpus(arguments, SendBarrier(arguments.directory), None) as monitor:
         link.parent.mkdir(exist_ok=True)
         link.symlink_to(target)
         with pytest.raises(ContractWithdrawnError):
@@ -170,7 +170,7 @@ def test_new_link_to_a_parent_withdraws_the_files_that_match_through_it(argument
         (arguments.data / name).mkdir()
         (arguments.data / name / f"{name}.txt").write_text(name)
     arguments.exclude, link = ["Litigation/*.txt"], arguments.data / link_name
-    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+    with monitor_corpus(arguments, SendBarrier(arguments.directory), None) as monitor:
         link.parent.mkdir(exist_ok=True)
         link.symlink_to(arguments.data / "Acme")
         with pytest.raises(ContractWithdrawnError):
@@ -187,7 +187,7 @@ def test_files_of_an_excluded_linked_directory_are_compared_once(arguments, is_l
     arguments.exclude, link = ["Litigation"], arguments.data / "Litigation/archive"
     if not is_link_new:
         link.symlink_to(archive)
-    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+    with monitor_corpus(arguments, SendBarrier(arguments.directory), None) as monitor:
         monitor.close()
         if is_link_new:
             link.symlink_to(archive)
@@ -204,7 +204,7 @@ def test_only_an_excluded_link_to_a_used_file_causes_a_scan(arguments):
     (arguments.data / "Litigation").mkdir()
     arguments.exclude = ["Litigation"]
     with (
-        monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor,
+        monitor_corpus(arguments, SendBarrier(arguments.directory), None) as monitor,
         mock.patch.object(Corpus, "scan_files", autospec=True, side_effect=Corpus.scan_files) as scan_files,
     ):
         (arguments.data / "Litigation/claim.txt").write_text("claim")
@@ -231,7 +231,7 @@ def test_only_an_excluded_link_to_a_used_file_causes_a_scan(arguments):
 def test_copy_into_an_excluded_directory_withdraws_its_original(arguments):
     (arguments.data / "Litigation").mkdir()
     arguments.exclude = ["Litigation"]
-    with monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor:
+    with monitor_corpus(arguments, SendBarrier(arguments.directory), None) as monitor:
         (arguments.data / "Litigation/exhibit.md").write_text("Lease")
         with pytest.raises(ContractWithdrawnError):
             monitor.check_contracts()
@@ -242,7 +242,7 @@ def test_link_causes_one_scan_even_if_its_target_stays_in_the_corpus(arguments):
     (arguments.data / "Litigation").mkdir()
     arguments.exclude = ["Litigation"]
     with (
-        monitor_corpus(arguments, UpdateHold(arguments.directory), None) as monitor,
+        monitor_corpus(arguments, SendBarrier(arguments.directory), None) as monitor,
         mock.patch.object(Corpus, "scan_files") as scan_files,
         mock.patch.object(Corpus, "withhold_files", return_value=False),
     ):

@@ -18,7 +18,7 @@ from transformers import AutoTokenizer, Trainer, TrainingArguments
 
 import sparsemerge
 from sparsemerge.agent.client import AgentClient, ObsoleteTaskError, Run
-from sparsemerge.agent.update_hold import PENDING_SCAN_FILE_NAME
+from sparsemerge.agent.send_barrier import PENDING_SCAN_FILE_NAME
 from sparsemerge.privacy.budget import Budget
 from sparsemerge.privacy.ledger import FILE_NAME, Ledger, RunEntry, release_unknown_budget, store_own_budget
 from sparsemerge.privacy.spending import BudgetAccount
@@ -329,7 +329,7 @@ def test_withdrawn_contract_discards_the_residual_and_the_outbox(
     consortium.start_process("agent", consortium.binary, "member", "agent", "--directory=firm", "--exit-with-stdin")
     wait_until(lambda: consortium.run_command("member", "status", "--directory=firm")["agent_running"])
     task = types.SimpleNamespace(run_id=consortium.get_run()["id"], version=0, is_preview=False)
-    with pytest.raises(ObsoleteTaskError, match="has not finished its scan"):  # The same hold stops the outbox.
+    with pytest.raises(ObsoleteTaskError, match="has not finished its scan"):  # The same barrier stops the outbox.
         AgentClient(tmp_path / "firm").report_evaluation(task, 1.0, 1.0)
     wait_until(lambda: not consortium.run_command("member", "status", "--directory=firm")["outbox_round"])
 

@@ -7,14 +7,14 @@ from pathlib import Path
 import pytest
 from s3_server import start_s3_server
 from scan_arguments import create_arguments
-from test_blocked_mount import is_held, wait_until
+from test_blocked_mount import is_blocked, wait_until
 from test_containers import create_archive
 from test_corpus import list_texts
 from test_excluded_text import PROBLEMS_PATH, SECRET, write_text
 from test_exclusions import PUBLIC, enter_directory, scan_texts
 from test_tables import format_parquet, run_review
 
-from sparsemerge.agent.update_hold import UpdateHold
+from sparsemerge.agent.send_barrier import SendBarrier
 from sparsemerge.commands import corpus_monitor
 from sparsemerge.commands.scan import run_scan
 from sparsemerge.documents import access_thread, storage
@@ -82,7 +82,7 @@ def test_denied_access_and_missing_prefix_are_named(server):
 def test_running_trainer_withdraws_an_object(server, change):
     server.objects["contracts/Litigation/a.txt"] = b"Claim"
     arguments = create_arguments(data=[ROOT], exclude=["Litigation"])
-    with corpus_monitor.monitor_corpus(arguments, UpdateHold(Path("member")), None) as monitor:
+    with corpus_monitor.monitor_corpus(arguments, SendBarrier(Path("member")), None) as monitor:
         monitor.check_contracts()
         if change == "deletion":
             del server.objects["contracts/b.txt"]
@@ -95,19 +95,19 @@ def test_running_trainer_withdraws_an_object(server, change):
         assert list_texts(monitor._corpus) == {"Rent"}
 
 
-def test_outage_holds_the_updates_and_withdraws_nothing(server, monkeypatch, caplog):
+def test_outage_blocks_the_updates_and_withdraws_nothing(server, monkeypatch, caplog):
     caplog.set_level(logging.WARNING)
     monkeypatch.setattr(storage, "RETRY_INTERVAL_SECONDS", 0.05)
     monkeypatch.setattr(access_thread, "POLL_INTERVAL_SECONDS", 0.02)
     monkeypatch.setattr(corpus_monitor, "MINIMUM_REMOTE_PAUSE_SECONDS", 0.05)
-    with corpus_monitor.monitor_corpus(create_arguments(data=[ROOT]), UpdateHold(Path("member")), None) as monitor:
+    with corpus_monitor.monitor_corpus(create_arguments(data=[ROOT]), SendBarrier(Path("member")), None) as monitor:
         Path("member/discard-residual").unlink()
         server.is_denied = True
         try:
             wait_until(lambda: f"waiting for {URL}" in caplog.text)
-            assert is_held()
+            assert is_blocked()
         finally:
             server.is_denied = False
-        wait_until(lambda: not is_held())
+        wait_until(lambda: not is_blocked())
         monitor.check_contracts()
     assert not Path("member/discard-residual").exists()

@@ -10,7 +10,7 @@ from scan_arguments import create_arguments
 from test_corpus import generate_text, list_texts
 from test_exclusions import PUBLIC, enter_directory, write_files
 
-from sparsemerge.agent.update_hold import UpdateHold
+from sparsemerge.agent.send_barrier import SendBarrier
 from sparsemerge.commands.corpus_monitor import monitor_corpus
 from sparsemerge.commands.scan import open_corpus
 from sparsemerge.errors import ContractWithdrawnError
@@ -44,8 +44,8 @@ def expect_restart(monitor):
 @pytest.mark.parametrize("has_other_scan", [False, True])
 @pytest.mark.parametrize("is_new_run", [False, True])
 def test_running_trainer_reports_its_missing_files_until_they_return(arguments, has_other_scan, is_new_run, caplog):
-    hold, outage = UpdateHold(arguments.directory), contextlib.ExitStack()
-    with monitor_corpus(arguments, hold, None) as monitor:
+    barrier, outage = SendBarrier(arguments.directory), contextlib.ExitStack()
+    with monitor_corpus(arguments, barrier, None) as monitor:
         outage.enter_context(unmount_share())
         expect_restart(monitor)
     assert ORIGINAL not in list_stored_texts()
@@ -55,13 +55,13 @@ def test_running_trainer_reports_its_missing_files_until_they_return(arguments, 
     for _ in range(2):
         caplog.clear()
         file_keys = None if is_new_run else monitor.file_keys
-        with monitor_corpus(arguments, hold, file_keys, monitor.used_file_keys) as monitor:
+        with monitor_corpus(arguments, barrier, file_keys, monitor.used_file_keys) as monitor:
             assert re.fullmatch(r".*Share/a.txt.*missing.*when it returns\n", PROBLEMS_PATH.read_text())
             assert re.search("WARNING.*missing.*Share/a.txt.*when they return", caplog.text)
-    with monitor_corpus(arguments, hold, None):
+    with monitor_corpus(arguments, barrier, None):
         assert not PROBLEMS_PATH.read_text()
     outage.close()
-    with monitor_corpus(arguments, hold, None, monitor.used_file_keys) as monitor:
+    with monitor_corpus(arguments, barrier, None, monitor.used_file_keys) as monitor:
         assert list_texts(monitor._corpus) == PUBLIC | {ORIGINAL}
     assert not PROBLEMS_PATH.read_text()
 
@@ -73,12 +73,12 @@ def list_stored_texts():
 
 def list_texts_after_absence(arguments, remove_file, restore_file):
     """Returns the texts of a running trainer that scans once without ORIGINAL and once with it."""
-    hold = UpdateHold(arguments.directory)
-    with monitor_corpus(arguments, hold, None) as monitor:
+    barrier = SendBarrier(arguments.directory)
+    with monitor_corpus(arguments, barrier, None) as monitor:
         remove_file()
         expect_restart(monitor)
     restore_file()
-    with monitor_corpus(arguments, hold, monitor.file_keys) as monitor:
+    with monitor_corpus(arguments, barrier, monitor.file_keys) as monitor:
         return list_texts(monitor._corpus)
 
 
@@ -100,12 +100,12 @@ def test_running_trainer_does_not_read_a_withdrawn_file_that_is_saved_at_its_old
 
 
 def test_check_notices_a_file_that_returns_and_discards_nothing(arguments):
-    hold = UpdateHold(arguments.directory)
-    with monitor_corpus(arguments, hold, None) as monitor:
+    barrier = SendBarrier(arguments.directory)
+    with monitor_corpus(arguments, barrier, None) as monitor:
         Path(ORIGINAL).unlink()
         expect_restart(monitor)
     Path("member/discard-residual").unlink()
-    with monitor_corpus(arguments, hold, monitor.file_keys) as monitor:
+    with monitor_corpus(arguments, barrier, monitor.file_keys) as monitor:
         write_files(ORIGINAL, "data/new.txt")
         monitor.check_contracts()
         assert list_texts(monitor._corpus) == PUBLIC | {ORIGINAL}
@@ -132,12 +132,12 @@ def test_file_that_is_missing_after_the_second_scan_is_withdrawn(arguments):
 
 
 def test_outage_causes_only_one_discard(arguments):
-    hold, outage = UpdateHold(arguments.directory), contextlib.ExitStack()
-    with monitor_corpus(arguments, hold, None) as monitor:
+    barrier, outage = SendBarrier(arguments.directory), contextlib.ExitStack()
+    with monitor_corpus(arguments, barrier, None) as monitor:
         outage.enter_context(unmount_share())
         expect_restart(monitor)
     Path("member/discard-residual").unlink()
-    with monitor_corpus(arguments, hold, monitor.file_keys, monitor.used_file_keys):
+    with monitor_corpus(arguments, barrier, monitor.file_keys, monitor.used_file_keys):
         outage.close()
-    with monitor_corpus(arguments, hold, None):
+    with monitor_corpus(arguments, barrier, None):
         assert not Path("member/discard-residual").exists()

@@ -232,17 +232,17 @@ def test_withdrawal_after_a_delta_does_not_stall_the_round(consortium, adapter_d
     consortium.enroll_member("firm")
     consortium.create_run(adapter_directory, rounds=10, deadline_seconds=3600)
     interrupt = """
-from sparsemerge.agent.update_hold import UpdateHold
+from sparsemerge.agent.send_barrier import SendBarrier
 from sparsemerge.privacy.withdrawal import request_discard
 
 def interrupt(client, *arguments, **fields):
     module.AgentClient.submit_delta = original
-    (hold := UpdateHold(client.member_directory)).acquire()
+    (barrier := SendBarrier(client.member_directory)).acquire()
     original(client, *arguments, **fields)
     while not client.get_status()["outbox_round"]:
         time.sleep(0.05)
     request_discard(client.member_directory)
-    hold.release()
+    barrier.release()
 """
     target = ("agent.client", "AgentClient.submit_delta")
     trainer = start_patched_trainer(consortium, contracts_directory, *target, interrupt)
@@ -259,10 +259,10 @@ def test_separate_agent_sends_nothing_between_a_killed_trainer_and_its_restart(
     consortium.create_run(adapter_directory, rounds=2, deadline_seconds=3600)
     # The lock delays the upload until the process ends, and leaves no file that requests a scan.
     interrupt = """
-from sparsemerge.agent.update_hold import UpdateHold
+from sparsemerge.agent.send_barrier import SendBarrier
 
 def interrupt(client, *arguments, **fields):
-    UpdateHold(client.member_directory).acquire()
+    SendBarrier(client.member_directory).acquire()
     original(client, *arguments, **fields)
     while not client.get_status()["outbox_round"]:
         time.sleep(0.05)

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import numpy
 
-from sparsemerge.agent.update_hold import UpdateHold
+from sparsemerge.agent.send_barrier import SendBarrier
 from sparsemerge.commands.scan import PROBLEMS_FILE_NAME, list_exclusions, open_corpus, report_scan, scan_contracts
 from sparsemerge.documents import storage
 from sparsemerge.documents.access_thread import AccessThread, record_access
@@ -43,20 +43,25 @@ Checker = tuple[AccessThread, Corpus]  # An SQLite connection belongs to the thr
 
 @contextlib.contextmanager
 def monitor_corpus(
-    arguments: argparse.Namespace, hold: UpdateHold, file_keys: FileKeys | None, used_file_keys: FileKeys | None = None
+    arguments: argparse.Namespace,
+    barrier: SendBarrier,
+    file_keys: FileKeys | None,
+    used_file_keys: FileKeys | None = None,
 ) -> Iterator["CorpusMonitor"]:
     """Scans the contracts and records withdrawals. The corpus stays locked and monitored until the context ends.
 
     `file_keys` are those of an earlier monitor of the same run, or None to read all files.
     `used_file_keys` are those of the previous monitor of any run.
     """
-    hold.begin_scan()
+    barrier.begin_scan()
     exclusions = list_exclusions(arguments)  # A line that is added during the scan must count as new.
     redaction_revision = load_redactor(exclusions).revision
     with (
         open_corpus(arguments, file_keys=file_keys, waits=True) as corpus,
         _open_checker(get_run_directory(arguments.directory, arguments.experiment)) as checker,
-        contextlib.closing(CorpusMonitor(arguments, corpus, checker, exclusions, redaction_revision, hold)) as monitor,
+        contextlib.closing(
+            CorpusMonitor(arguments, corpus, checker, exclusions, redaction_revision, barrier)
+        ) as monitor,
     ):
         if file_keys is not None:
             monitor.file_keys = file_keys
@@ -78,13 +83,13 @@ def _open_checker(directory: Path) -> Iterator[Checker]:
 
 
 @contextlib.contextmanager
-def _create_temporary_hold(directory: Path) -> Iterator[UpdateHold]:
-    """Yields a hold that has not begun, and that ends with the context."""
-    hold = UpdateHold(directory)
+def _create_temporary_barrier(directory: Path) -> Iterator[SendBarrier]:
+    """Yields a barrier that has not begun, and that ends with the context."""
+    barrier = SendBarrier(directory)
     try:
-        yield hold
+        yield barrier
     finally:
-        hold.release()
+        barrier.release()
 
 
 def _iterate_inodes(paths: Iterable[str | bytes]) -> Iterator[tuple[int, int]]:
@@ -100,7 +105,7 @@ def _iterate_inodes(paths: Iterable[str | bytes]) -> Iterator[tuple[int, int]]:
 class CorpusMonitor:
     """Compares `corpus`, which was scanned with `exclusions`, with the files and the stored exclusions.
 
-    The agent also sends without a request of the trainer, so a thread repeats the comparison and starts `hold` at a
+    The agent also sends without a request of the trainer, so a thread repeats the comparison and starts `barrier` at a
     change. Only the trainer's thread scans, because it reads the corpus. It compares through `checker`.
 
     Attributes:
@@ -116,7 +121,7 @@ class CorpusMonitor:
         checker: Checker,
         exclusions: list[str],
         redaction_revision: str,
-        hold: UpdateHold,
+        barrier: SendBarrier,
     ) -> None:
         self._arguments = arguments
         self._run_directory = get_run_directory(arguments.directory, arguments.experiment)
@@ -128,14 +133,14 @@ class CorpusMonitor:
         # The covered files that the checks have found without fingerprints, and those that were not read since.
         self._seen_files, self._unread_files = set[UnreadFile](), queue.SimpleQueue[UnreadFile]()
         self._missing_paths = set[str]()
-        self._hold = hold
+        self._barrier = barrier
         self.file_keys = self.used_file_keys = corpus.list_file_keys()
         self._thread: threading.Thread | None = None
         self._stop_request = threading.Event()
 
     def close(self) -> None:
-        """Stops the thread, and starts a hold that lasts until the next scan."""
-        self._hold.acquire()
+        """Stops the thread, and starts a barrier that lasts until the next scan."""
+        self._barrier.acquire()
         self._stop_request.set()
         if isinstance(sys.exception(), KeyboardInterrupt):  # The thread may be blocked by an unreachable file server.
             return
@@ -148,8 +153,8 @@ class CorpusMonitor:
         """Checks every file, in any thread. Returns whether check_contracts may have anything to do."""
         thread = self._thread
         try:
-            with self._checker_mutex, _create_temporary_hold(self._run_directory) as hold:
-                is_changed, _ = self._run_check(self._checker, hold)
+            with self._checker_mutex, _create_temporary_barrier(self._run_directory) as barrier:
+                is_changed, _ = self._run_check(self._checker, barrier)
         except Exception:  # check_contracts raises it again if it lasts.
             return True
         # A scan ends a check early, and replaces the thread.
@@ -158,9 +163,9 @@ class CorpusMonitor:
 
     def check_contracts(self) -> None:
         """Checks every file and scans again after a change. Raises ContractWithdrawnError if a contract is gone."""
-        with self._checker_mutex, _create_temporary_hold(self._run_directory) as hold:
-            is_changed, _ = self._run_check(self._checker, hold)
-            # The thread does not read these, because it would hold all updates beside a busy excluded directory.
+        with self._checker_mutex, _create_temporary_barrier(self._run_directory) as barrier:
+            is_changed, _ = self._run_check(self._checker, barrier)
+            # The thread does not read these, because it would block all updates beside a busy excluded directory.
             files = [self._unread_files.get() for _ in range(self._unread_files.qsize())]
             if is_changed or (files and self._corpus.withhold_files(self._arguments.data, self._exclusions, files)):
                 self._scan_again()
@@ -189,15 +194,15 @@ class CorpusMonitor:
         return is_withdrawn
 
     def end_scan(self) -> None:
-        """Follows record_scan. Ends the hold, unless a pattern or the link of --data is new, and starts the thread."""
+        """Follows record_scan. Ends the barrier, unless a pattern or the link of --data is new. Starts the thread."""
         if not self._is_selection_changed():
-            self._hold.end_scan()
+            self._barrier.end_scan()
         self._thread = threading.Thread(target=self._wait_for_change, daemon=True)
         self._thread.start()
 
     def _scan_again(self) -> None:
         self.close()
-        self._hold.begin_scan()
+        self._barrier.begin_scan()
         self._scan_files()
         if self.record_scan():
             raise ContractWithdrawnError
@@ -245,17 +250,17 @@ class CorpusMonitor:
             record_access(description)
 
     def _run_check(
-        self, checker: Checker, hold: UpdateHold, on_poll: Callable[[], object] = lambda: None
+        self, checker: Checker, barrier: SendBarrier, on_poll: Callable[[], object] = lambda: None
     ) -> tuple[bool, float]:
-        """Returns whether there is a change, and the duration in seconds. Acquires `hold` if an access blocks.
+        """Returns whether there is a change, and the duration in seconds. Acquires `barrier` if an access blocks.
 
         A check that has blocked is repeated, because its earlier results are outdated. That is omitted if the previous
-        check blocked too, because each repetition beside a mount whose every request times out only lengthens `hold`.
+        check blocked too, because each repetition beside a mount whose requests all time out only lengthens `barrier`.
         """
         thread, corpus = checker
         for _ in range(1 if thread.was_blocked else 2):
             start_time = time.monotonic()
-            is_changed = thread.call_function(lambda: self._find_change(corpus), hold.acquire, on_poll)
+            is_changed = thread.call_function(lambda: self._find_change(corpus), barrier.acquire, on_poll)
             duration_seconds = time.monotonic() - start_time
             if is_changed or not thread.was_blocked:
                 return is_changed, duration_seconds
@@ -280,27 +285,27 @@ class CorpusMonitor:
         """Returns whether a stop is requested. An expired heartbeat ends the wait, because only a check restores it."""
         interval_count = math.ceil(timeout_seconds)
         for _ in range(interval_count):
-            if self._stop_request.wait(timeout_seconds / interval_count) or not self._hold.renew_heartbeat():
+            if self._stop_request.wait(timeout_seconds / interval_count) or not self._barrier.renew_heartbeat():
                 break
         return self._stop_request.is_set()
 
     def _wait_for_change(self) -> None:
         is_remote = any(map(storage.is_remote, list_roots(self._arguments.data)))
         pause_seconds = MINIMUM_REMOTE_PAUSE_SECONDS if is_remote else MINIMUM_PAUSE_SECONDS
-        with _create_temporary_hold(self._run_directory) as hold:
+        with _create_temporary_barrier(self._run_directory) as barrier:
             try:
                 with _open_checker(self._run_directory) as checker:
                     while True:
-                        has_expired, lapse_count = not self._hold.renew_heartbeat(), self._hold.lapse_count
-                        is_changed, duration_seconds = self._run_check(checker, hold, self._hold.renew_heartbeat)
+                        has_expired, lapse_count = not self._barrier.renew_heartbeat(), self._barrier.lapse_count
+                        is_changed, duration_seconds = self._run_check(checker, barrier, self._barrier.renew_heartbeat)
                         if is_changed:
                             break
-                        self._hold.renew_heartbeat()  # It counts a pause at the end of the check.
-                        if has_expired and self._hold.lapse_count == lapse_count:
-                            self._hold.write_heartbeat()
-                        hold.release()
+                        self._barrier.renew_heartbeat()  # It counts a pause at the end of the check.
+                        if has_expired and self._barrier.lapse_count == lapse_count:
+                            self._barrier.write_heartbeat()
+                        barrier.release()
                         if self._wait_for_stop(max(pause_seconds, PAUSE_FACTOR * duration_seconds)):
                             return
             except Exception as error:  # The scan raises it again if it lasts.
                 logger.warning("cannot check the contracts, so nothing is sent until the next scan: %s", error)
-            self._hold.begin_scan()
+            self._barrier.begin_scan()

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from sparsemerge.agent.connection import acquire_trainer_lock
 from sparsemerge.agent.proxy import use_member_proxy
-from sparsemerge.agent.update_hold import UpdateHold
+from sparsemerge.agent.send_barrier import SendBarrier
 from sparsemerge.commands.corpus_monitor import CorpusMonitor, monitor_corpus
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
 from sparsemerge.commands.scan import add_scan_arguments, run_scan, store_exclusions
@@ -126,18 +126,18 @@ def run_trainer() -> None:
         return
     use_member_proxy(arguments.directory)
     run_directory = create_run_directory(arguments.directory, arguments.experiment)
-    hold = UpdateHold(run_directory)
+    barrier = SendBarrier(run_directory)
     is_main_process = os.environ.get("RANK", "0") == "0"
     if is_main_process and is_member_directory(arguments.directory):  # Otherwise Member reports the cause.
-        _store_restrictions(arguments, run_directory, hold)
-    _train_in_runs(arguments, hold)
+        _store_restrictions(arguments, run_directory, barrier)
+    _train_in_runs(arguments, barrier)
 
 
-def _store_restrictions(arguments: argparse.Namespace, run_directory: Path, hold: UpdateHold) -> None:
+def _store_restrictions(arguments: argparse.Namespace, run_directory: Path, barrier: SendBarrier) -> None:
     """Precedes the import of PyTorch, during which the trainer may be killed, and the start of the agent."""
     with contextlib.ExitStack() as resources:
         resources.callback(acquire_trainer_lock(run_directory).release)
-        hold.begin_scan()  # A contract may have been withdrawn since the last start.
+        barrier.begin_scan()  # A contract may have been withdrawn since the last start.
         if arguments.epsilon is not None or arguments.no_epsilon:
             resources.callback(lock_ledger(arguments.directory).release)
         if arguments.epsilon is not None:
@@ -147,7 +147,7 @@ def _store_restrictions(arguments: argparse.Namespace, run_directory: Path, hold
         store_exclusions(arguments)
 
 
-def _train_in_runs(arguments: argparse.Namespace, hold: UpdateHold) -> None:
+def _train_in_runs(arguments: argparse.Namespace, barrier: SendBarrier) -> None:
     # A scan does not need PyTorch, whose import takes seconds.
     from sparsemerge.commands.run_selection import RunSelection
     from sparsemerge.member import Member
@@ -170,7 +170,7 @@ def _train_in_runs(arguments: argparse.Namespace, hold: UpdateHold) -> None:
             monitors.clear()
             processes.run_on_main(
                 lambda: monitors.append(
-                    resources.enter_context(monitor_corpus(arguments, hold, file_keys, used_file_keys))
+                    resources.enter_context(monitor_corpus(arguments, barrier, file_keys, used_file_keys))
                 )
             )
             run = member.get_run()

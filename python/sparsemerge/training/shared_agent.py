@@ -15,7 +15,7 @@ from sparsemerge.agent.client import AgentClient, ObsoleteTaskError, Run, Task
 from sparsemerge.agent.connection import AgentConnection
 from sparsemerge.agent.prefetch import run_in_background
 from sparsemerge.agent.progress import show_downloads
-from sparsemerge.agent.update_hold import UpdateHold
+from sparsemerge.agent.send_barrier import SendBarrier
 from sparsemerge.documents.exclusion_store import EXCLUSIONS_FILE_NAME
 from sparsemerge.errors import RevokedError
 from sparsemerge.privacy.ledger import lock_ledger
@@ -54,7 +54,7 @@ class SharedAgent:
     def __init__(self, member_directory: Path, experiment: str = "") -> None:
         self._client = AgentClient(member_directory, experiment)
         self._connection: AgentConnection | None = None
-        self._hold = UpdateHold(self._client.run_directory)
+        self._barrier = SendBarrier(self._client.run_directory)
         self._ledger_lock: BaseFileLock | None = None
         self.monitor: ContractMonitor | None = None
         self._final_reports: list[Callable[[], None]] = []
@@ -65,7 +65,7 @@ class SharedAgent:
         """Stops the agent if this process started it. `cause` is that of AgentClient.announce_absence."""
         if self._connection:
             self._connection.close(cause)
-        self._hold.release()
+        self._barrier.release()
         if self._ledger_lock:
             self._ledger_lock.release()
 
@@ -116,7 +116,7 @@ class SharedAgent:
         return result
 
     def request_after_reports(self, send_request: Callable[[], Result]) -> Result:
-        """Precedes each attempt by the finished run's losses, which a restarted agent has lost and a hold cancels.
+        """Precedes each attempt by the finished run's losses, which a restarted agent has lost and a barrier cancels.
 
         Only the main process calls it.
         """
@@ -146,7 +146,7 @@ class SharedAgent:
     def wait_for_task(self) -> Task:
         """Returns the first task. training.pipeline gets the later ones."""
         self._final_reports.clear()  # The caller may have withdrawn a contract since.
-        self._hold.release()
+        self._barrier.release()
         return self._wait_on_main(lambda: self.get_connection().wait_for_task(None, self.resolve_change))
 
     def send_losses(
@@ -198,7 +198,7 @@ class SharedAgent:
 
     def _open_connection(self) -> None:
         self._connection = AgentConnection(self._client.member_directory, self._client.experiment)
-        self._hold.acquire()
+        self._barrier.acquire()
 
     def _list_restriction_times(self) -> dict[str, int | None]:
         """Returns the modification times of the files whose change makes the agent cancel a report."""

@@ -14,8 +14,8 @@ PENDING_SCAN_FILE_NAME = "scan-pending"
 MONITOR_TIMEOUT_SECONDS = 10
 
 
-class UpdateHold:
-    """One reason to hold back updates and losses. The holds of a member directory are independent of each other.
+class SendBarrier:
+    """One reason to send no updates and losses. The barriers of a run are independent of each other.
 
     Attributes:
         lapse_count: The number of gaps of MONITOR_TIMEOUT_SECONDS between two calls of renew_heartbeat.
@@ -30,24 +30,24 @@ class UpdateHold:
         self._mutex = threading.Lock()  # A monitor's thread and the trainer's can both call acquire.
 
     def acquire(self) -> None:
-        """Holds until release, or until the process ends."""
+        """Blocks sending until release, or until the process ends."""
         with self._mutex:
             if self._descriptor is None:
                 self._descriptor = _lock_file(self._directory / LOCK_FILE_NAME)
 
     def release(self) -> None:
-        """Ends the hold of acquire."""
+        """Ends the barrier of acquire."""
         if self._descriptor is not None:
             _unlock_file(self._descriptor)
             self._descriptor = None
 
     def begin_scan(self) -> None:
-        """Holds until end_scan, also across restarts. For a trainer that does not scan, the agent discards instead."""
+        """Blocks sending until end_scan, also across restarts. Without a scanning trainer, the agent discards."""
         self.acquire()
         replace_file(self._directory / PENDING_SCAN_FILE_NAME, b"")
 
     def end_scan(self) -> None:
-        """Follows record_contracts, and ends the hold of begin_scan. Another hold begins when the process ends."""
+        """Follows record_contracts, and ends the barrier of begin_scan. Another begins when the process ends."""
         previous, self._digests_descriptor = self._digests_descriptor, _lock_file(self._directory / DIGESTS_FILE_NAME)
         if previous is not None:  # Each scan replaces the file.
             _unlock_file(previous)
@@ -56,7 +56,7 @@ class UpdateHold:
         self.release()
 
     def write_heartbeat(self) -> None:
-        """Follows a complete check. The agent holds once the last heartbeat is MONITOR_TIMEOUT_SECONDS old."""
+        """Follows a complete check. The agent stops sending once the last heartbeat is MONITOR_TIMEOUT_SECONDS old."""
         now = time.time()
         os.utime(self._directory / DIGESTS_FILE_NAME, (now, now))  # The default is the clock of a file server.
         self._heartbeat_time = now
