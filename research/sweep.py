@@ -12,6 +12,8 @@ from typing import Any
 
 from research.cases import Case, read_results
 
+# An evaluation costs as much as 130 steps.
+EVALUATION_INTERVAL = 50
 LOSS_KEYS = ("validation_loss", "loss", "slowest_quarter_loss")
 REPORT_KEYS = (
     *("upload_compression", "download_bits_per_parameter", "longest_missed_streak"),
@@ -26,8 +28,9 @@ def run_case(case: Case, data_directory: Path, simulator_flags: list[str]) -> di
     baseline = case.get_value("baseline")
     arm = "sparse" if baseline in ("", "alone") else baseline.replace("-", "_")
     command = [sys.executable, "-m", "sparsemerge.commands.simulate", "--json"]
+    command += [f"--evaluation-interval={EVALUATION_INTERVAL if arm == 'sparse' else sys.maxsize}"]
     if arm != "sparse":
-        command += ["--baseline-only", f"--evaluation-interval={sys.maxsize}"]
+        command += ["--baseline-only"]
     command += [f"--{flag}" for flag in case.list_all_flags() if not flag.startswith("data=")]  # Each would be read.
     command += [f"--data={data_directory / case.get_value('data')}"]
     start_time = time.monotonic()

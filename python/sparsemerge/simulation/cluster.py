@@ -94,11 +94,12 @@ class Cluster:
 
 @contextlib.contextmanager
 def open_cluster(options: SimulationOptions, directory: Path, log_directory: Path) -> Iterator[Cluster]:
-    """Yields the cluster of --cluster, or runs 3 coordinators and 4 aggregators in `directory`."""
+    """Yields the cluster of --cluster, or runs a local one in `directory`."""
     if options.cluster:
         yield Cluster(options.cluster)
         return
     command = [find_binary(), "cluster", "up", "--cluster", str(directory), "--exit-with-stdin", "--json"]
+    command += ["--coordinators=1", "--aggregators=1"]  # Versions do not depend on these, and replicas take CPU time.
     if options.rendezvous:
         command += ["--host", options.rendezvous.rpartition(":")[0]]
     log_path = log_directory / "cluster.log"

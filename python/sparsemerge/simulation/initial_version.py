@@ -1,5 +1,10 @@
 """Creates the run's initial adapter as an operator does, and gives every machine the same one."""
 
+import hashlib
+import importlib.metadata
+import json
+import shutil
+import tempfile
 from pathlib import Path
 
 import torch
@@ -11,6 +16,7 @@ from sparsemerge.process_pool import create_process_pool
 from sparsemerge.simulation.machines import MachineGroup
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.training.examples import encode_public_text
+from sparsemerge.training.fingerprints import compute_tokenizer_digest, sample_base_model
 from sparsemerge.training.hardware import choose_device, configure_allocator
 from sparsemerge.training.language_model import prepare_model
 from sparsemerge.training.precision import choose_dtype
@@ -24,7 +30,30 @@ _model: PeftModel  # Inherited by fork.
 def create_adapter_directory(
     options: SimulationOptions, model: PeftModel, tokenizer: PreTrainedTokenizerBase, directory: Path
 ) -> None:
-    """Calibrates in a child process, because neither threads nor a CUDA context would survive the workers' fork."""
+    """Writes the adapter to the new `directory`. A calibration takes minutes, so --cache-directory keeps a copy."""
+    if not options.cache_directory:
+        _calibrate_adapter(options, model, tokenizer, directory)
+        return
+    inputs = [
+        importlib.metadata.version("sparsemerge"),
+        compute_tokenizer_digest(tokenizer, None),
+        sample_base_model(model),
+        {name: list(parameter.shape) for name, parameter in model.named_parameters()},
+        *(options.base_model, options.seed, options.sequence_length, options.precision, options.no_calibration),
+    ]
+    cached_directory = options.cache_directory / f"adapter-{hashlib.sha256(json.dumps(inputs).encode()).hexdigest()}"
+    if not cached_directory.exists():
+        with tempfile.TemporaryDirectory(dir=options.cache_directory) as parent:
+            _calibrate_adapter(options, model, tokenizer, Path(parent, "adapter"))
+            if not cached_directory.exists():  # A concurrent simulation can finish first.
+                Path(parent, "adapter").rename(cached_directory)
+    shutil.copytree(cached_directory, directory)
+
+
+def _calibrate_adapter(
+    options: SimulationOptions, model: PeftModel, tokenizer: PreTrainedTokenizerBase, directory: Path
+) -> None:
+    """Runs in a child process, because neither threads nor a CUDA context would survive the workers' fork."""
     global _model
     _model = model
     with create_process_pool(1) as pool:

@@ -33,7 +33,7 @@ class SimulationOptions:
         nargs="+",
     )
     contract_limit: int | None = define_option(None, "read only this many contracts (default: all)", 1, type=int)
-    cache_directory: Path | None = define_option(None, "keeps the tokens of --data here for later runs", type=Path)
+    cache_directory: Path | None = define_option(None, "keeps tokens and calibrations for later runs", type=Path)
     members: int = define_option(20, "member count", 1)
     rounds: int = define_option(40, "round count", 1)
     seed: int = define_option(0, "seed of member sizes, speeds, batches and the initial adapter", 0)
