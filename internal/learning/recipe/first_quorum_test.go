@@ -25,12 +25,15 @@ func TestAMinorityThatIsMostOfTheFirstQuorumDoesNotSetTheBounds(t *testing.T) {
 
 // Without a map, members lower the initial rate until their change keeps the divergence limit: to a twentieth on pythia-14m.
 func TestAMinorityCannotOutweighTheFirstUpdatesOfASensitiveModel(t *testing.T) {
-	input, state := createInput(4, 0), State{InitialRMS: 0.02}
-	first := PlanRound(GetDefaultSettings(), state, input)
-	honestMagnitude := EstimateInitialMagnitude(first) / 10
-	require.Less(t, first.EntryBound, GetDefaultSettings().EntryBoundRatio*honestMagnitude)
+	for _, isPrivate := range []bool{false, true} {
+		input, state := createInput(4, 0), State{InitialRMS: 0.02}
+		input.IsPrivate = isPrivate
+		first := PlanRound(GetDefaultSettings(), state, input)
+		honestMagnitude := EstimateInitialMagnitude(first) / 10
+		require.Less(t, first.EntryBound, GetDefaultSettings().EntryBoundRatio*honestMagnitude, "IsPrivate %t", isPrivate)
 
-	input.TrainedRoundCount = 1
-	copy(input.Members, append(createInput(2, honestMagnitude).Members, createInput(1, 100).Members...))
-	require.Less(t, PlanRound(GetDefaultSettings(), state, input).EntryBound, 1.5*GetDefaultSettings().EntryBoundRatio*honestMagnitude)
+		input.TrainedRoundCount = 1
+		copy(input.Members, append(createInput(2, honestMagnitude).Members, createInput(1, 100).Members...))
+		require.Less(t, PlanRound(GetDefaultSettings(), state, input).EntryBound, 1.5*GetDefaultSettings().EntryBoundRatio*honestMagnitude, "IsPrivate %t", isPrivate)
+	}
 }

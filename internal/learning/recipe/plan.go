@@ -94,7 +94,7 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 
 	rootEntryCount := math.Sqrt(float64(plan.CountSelectedEntries(input.ParameterCount)))
 	magnitude := EstimateInitialMagnitude(plan)
-	if plan.RoundChange == 0 && plan.LocalDivergence > 0 && !input.IsPrivate {
+	if !state.IsCalibrated && plan.LocalDivergence > 0 {
 		magnitude /= math.Pow(probingFactor, float64(max(0, probingRoundCount-input.TrainedRoundCount)))
 	}
 	norm := magnitude * normPerMagnitude * rootEntryCount
