@@ -41,29 +41,11 @@ TIMED_STAGES = {
     "diloco-overlap": ([RATE, STEP, MOMENTUM, LOCAL_STEPS, OWN_DELTA], [ANNEAL, WARMUP, BETA1]),
     "centralized": ([RATE, BATCH_SIZE], [ANNEAL]),
 }
-# The first case of each search on the clock that was not begun by hand.
-INITIAL_DILOCO_FLAGS = f"{RATE}=0.00047 {STEP}=1.15 {MOMENTUM}=0.78 {ANNEAL}=0.4 {WARMUP}=1 {BETA1}=0.8"
+# The first case of a search without results. That of any other baseline is run by hand.
+INITIAL_DILOCO_FLAGS = f"{RATE}=0.001 {STEP}=1.15 {MOMENTUM}=0.78 {ANNEAL}=0.4 {WARMUP}=1 {BETA1}=0.8"
 INITIAL_CENTRALIZED_FLAGS = f"{RATE}=0.001 {BATCH_SIZE}=8 {ANNEAL}=0.7"
 # About the tokens of a run that lasts a third of the workload's duration.
 CENTRALIZED_TOKENS = {"quick": 2.15e6, "scale": 12.9e6, "long": 6.4e6, "tokens": 6.8e6, "many-rounds": 10e6}
-INITIAL_TIMED_FLAGS = {
-    ("many-rounds", "diloco"): f"{INITIAL_DILOCO_FLAGS} {LOCAL_STEPS}=32",
-    ("ten-minutes", "diloco"): INITIAL_DILOCO_FLAGS,
-    **{
-        (workload, "centralized"): f"{INITIAL_CENTRALIZED_FLAGS} baseline-tokens={token_count:.0f}"
-        for workload, token_count in CENTRALIZED_TOKENS.items()
-    },
-}
-# One case for each baseline of STAGES, in the order of GRIDS.
-INITIAL_SETTINGS: dict[str, list[tuple[float, ...]]] = {
-    "many": [(6.8e-3, 1.9, 0, 0.1, 4), (4.7e-3, 0.9, 0.85, 0.2, 4), (1.5e-3, 2.4, 0, 0.1, 4, 0)],
-    "steps": [(3.3e-3, 1.9, 0, 0.2, 1), (2.2e-3, 0.9, 0.78, 0.2, 1), (6.8e-4, 2.4, 0, 0.2, 0, 0)],
-    "few": [(1e-3, 1.5, 0, 0.2, 0), (1e-3, 0.9, 0.5, 0.2, 0), (2.2e-4, 1.9, 0, 0.4, 0, 0)],
-    "sensitive": [(2.2e-3, 1.9, 0, 0.2, 1), (1.5e-3, 0.9, 0.85, 0.2, 1), (1.5e-3, 2.4, 0, 0.2, 1, 0)],
-    "large": [(2.2e-3, 1.5, 0, 0.4, 0), (2.2e-3, 0.9, 0.5, 0.4, 0), (6.8e-4, 1.9, 0, 0.4, 0, 0)],
-    "labels": [(1e-3, 1.9, 0, 0.4, 1), (1e-3, 0.9, 0.78, 0.4, 1), (1.5e-3, 2.4, 0, 0.2, 4, 0)],
-    "unseen": [(2.2e-3, 1.5, 0, 0.2, 0), (1.5e-3, 0.9, 0.65, 0.2, 0), (1e-3, 1.9, 0, 0.2, 0, 0)],
-}
 
 
 def get_stages(workload: str) -> dict[str, tuple[list[str], list[str]]]:
@@ -126,17 +108,22 @@ def combine_improvements(best: Case, losses: dict[Case, float]) -> Case:
     return combined
 
 
+def list_initial_cases(workload: str, baseline: str) -> list[Case]:
+    """Returns the first case of a search, if it has a default one."""
+    case = Case(workload, ())
+    if baseline == "diloco":
+        flags = INITIAL_DILOCO_FLAGS + ("" if case.get_value(LOCAL_STEPS) else f" {LOCAL_STEPS}=32")
+    elif baseline == "centralized" and workload in CENTRALIZED_TOKENS:
+        flags = f"{INITIAL_CENTRALIZED_FLAGS} baseline-tokens={CENTRALIZED_TOKENS[workload]:.0f}"
+    else:
+        return []
+    return [Case.from_text(f"{case} baseline={baseline} seed={TUNING_SEED} {flags}")]
+
+
 def list_next_cases(results: Results, workload: str, baseline: str) -> list[Case]:
     """Returns the cases of one search that can run next, independently of each other."""
-    losses = get_validation_losses(results, workload, baseline)
-    if not losses and workload in TIMED_WORKLOADS:
-        flags = INITIAL_TIMED_FLAGS.get((workload, baseline))
-        return [Case.from_text(f"{workload} baseline={baseline} seed={TUNING_SEED} {flags}")] if flags else []
-    if not losses:
-        values = INITIAL_SETTINGS[workload][list(STAGES).index(baseline)]
-        flags = " ".join(f"{name}={value}" for name, value in zip(GRIDS, values, strict=False))
-        initial = Case.from_text(f"{workload} baseline={baseline} seed={TUNING_SEED} {flags}")
-        return [initial, *list_edge_cases(initial, {}, STAGES[baseline][0])]
+    if not (losses := get_validation_losses(results, workload, baseline)):
+        return list_initial_cases(workload, baseline)
     best = min(losses, key=losses.__getitem__)
     repeats = [best.replace_value("seed", seed) for seed in SEEDS]
     if baseline == "diloco" and workload not in TIMED_WORKLOADS:
