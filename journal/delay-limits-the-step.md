@@ -54,7 +54,7 @@ The shrinkage's ratio went from 6 to 5 because its strength now falls from the f
 | Save those who have waited longest for the round's partitions | | -0.001; with decay 1, +0.005 |
 | Uploads of 160 to 210 times compression, in rounds of 5.3 to 4.3 s | | -0.003 to -0.006, as much as the coarser preview |
 
-A map renewed during the run, averaging of versions and full duplex were not run. Duplex would save DiLoCo a fifth of its time, and an instant version gains us only 4%.
+Full duplex was not run. It would save DiLoCo a fifth of its time, and an instant version gains us only 4%.
 
 **Wrong guesses.**
 
@@ -79,4 +79,40 @@ The larger change oscillates with 16 members, so rosters below 40 get up to a qu
 
 **Rounds of ten minutes** reach with 3.4M tokens less than short rounds with 1.9M. No step size changes that. With 8 times the upload the versions oscillate (3.770),
 so the unsent residual is what keeps this gain stable. The probable limit is the 20 sequential steps, without DiLoCo's momentum; that was not isolated.
-**Long runs** were not explained. The shrinkage's bias and the map of version 0 are the untested candidates.
+
+## A second search found the defaults at a local optimum
+
+A new model of the same kind, with 700 sampled classes, ran three reduced workloads at 5 to 9 core-minutes each. Differences below 0.003 again mean nothing.
+
+| Name | Members | Rounds | Tokens | Defaults |
+| --- | --- | --- | --- | --- |
+| S, like `quick` | 40 | 192 | 0.83M | 3.808 |
+| T, like `tokens` | 16 | 110 | 1.27M | 3.803 |
+| L, like `long` | 16 | 751 | 1.25M | 3.764 |
+
+T and L have the same members and tokens, so **seven times the rounds are worth 0.039**. Nothing else came close:
+
+| Change | S | T | L |
+| --- | --- | --- | --- |
+| Renew the preconditioner 3 to 5 times, from 64 training sequences at the current version, without charging for it | -0.008 | | |
+| Precondition each factor by its partner's Gram matrix, with a damping of 0.3; of 0.05; by its root, before or after AdamW | -0.004; +0.004; -0.001, -0.002 | 0.000 | |
+| Both | | | -0.009 |
+| Anneal only to 0.3; and average the last 3% of the versions | +0.005; +0.007 | | |
+| Shrinkage ratio 2.5; 15 | | 0.000 | -0.003 |
+| Ratio 1.5 for the whole run in place of most annealing (over half the run, 0.75 of the change) | +0.043 | | |
+| 0.7 of the change; 0.65 of the gain | +0.002 | +0.008 | |
+| A quorum of 90%; with 1.4 times the gain | | 0.000; -0.007 | |
+| Start two rounds ahead along the versions' velocity | | 0.000 | |
+| Compression 200, with the gain that the recipe derives for it | +0.018 | | |
+| Steps of attention 0.6 or 1.8 times the others' | +0.007, +0.005 | | |
+| Steps of the narrowing layers 0.5 or 1.6 times | +0.008, +0.007 | | |
+| Steps of A 0.55 or 1.8 times those of B | +0.002, +0.011 | | |
+| Steps that fall or rise 2.2 to 2.7-fold with the depth | +0.008, +0.007 | | |
+| Decay of the version towards version 0, at a rate of 1 per run | +0.005 | | |
+| Afterwards, scale B by 0.9 or 1.08; sharpen or flatten its singular values | +0.002, +0.004; +0.001, 0.000 | | |
+
+**Decision.** No default changed. Only a renewed preconditioner gains clearly, and that figure is an upper bound: a member of `quick` takes 160 steps in all, so it cannot spend 64 on each renewal,
+and a download costs 63 s each time. It remains the best candidate for long runs. The larger quorum would let two absent members of 16 delay every round.
+
+**Wrong guesses.** That the shrinkage's bias or the map of version 0 explains long runs: they cost 0.003 and under 0.009. That annealing wastes the last tokens in flat directions, and damping only the
+sharp ones could replace it. That B, whose size is mostly a random walk, could be denoised by its singular values. That the loss in mid-run predicts the end: smaller steps lead by 0.05 there, and end behind.

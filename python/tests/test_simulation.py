@@ -18,6 +18,7 @@ from transformers import AutoTokenizer
 from sparsemerge.commands.simulate import create_parser
 from sparsemerge.documents.sample_contracts import generate_contracts
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.simulation import initial_version
 from sparsemerge.simulation.attacks import apply_attack
 from sparsemerge.simulation.dataset import Examples, load_dataset
 from sparsemerge.simulation.dataset_cache import load_cached_dataset
@@ -197,6 +198,23 @@ def test_cached_dataset_follows_its_file(base_directory, tmp_path):
         actual = load_cached_dataset(options, tokenizer)
         np.testing.assert_equal(dataclasses.asdict(actual), dataclasses.asdict(expected))
         assert len(list(options.cache_directory.iterdir())) == expected_file_count
+
+
+def test_cached_adapter_is_calibrated_once_per_seed_and_rank(base_directory, tmp_path, monkeypatch):
+    def write_marker(options, model, tokenizer, directory):
+        directory.mkdir()
+        (directory / "marker").write_text(str(index))
+
+    monkeypatch.setattr(initial_version, "_calibrate_adapter", write_marker)
+    tokenizer, path = AutoTokenizer.from_pretrained(base_directory), tmp_path / "contracts.jsonl"
+    path.write_text("".join(json.dumps({"text": item.text}) + "\n" for item in generate_contracts(20)))
+    options = SimulationOptions(data=[path], cache_directory=tmp_path / "cache", base_model=str(base_directory))
+    dataset = load_cached_dataset(options, tokenizer)
+    for index, (changes, expected_index) in enumerate([({}, 0), ({"seed": 1}, 1), ({"rank": 4}, 2), ({}, 0)]):
+        changed = dataclasses.replace(options, **changes)
+        model = create_model(changed, dataset, tokenizer)
+        initial_version.create_adapter_directory(changed, model, tokenizer, tmp_path / str(index))
+        assert (tmp_path / str(index) / "marker").read_text() == str(expected_index)
 
 
 def test_repeated_data_flag_reads_each_file(base_directory, tmp_path):
