@@ -36,7 +36,7 @@ def create_adapter_directory(
         return
     inputs = [
         importlib.metadata.version("sparsemerge"),
-        compute_tokenizer_digest(tokenizer, None),
+        compute_tokenizer_digest(tokenizer, covers_template=False),
         sample_base_model(model),
         {name: list(parameter.shape) for name, parameter in model.named_parameters()},
         *(options.base_model, options.seed, options.sequence_length, options.precision, options.no_calibration),
