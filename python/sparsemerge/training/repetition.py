@@ -9,7 +9,7 @@ LOOP_LENGTH = 8
 
 def iterate_repeating_tokens(answer: Sequence[int], length: int) -> Iterator[tuple[int, int]]:
     """Yields each position with each token that would there complete `length` tokens that the answer already has."""
-    followers = collections.defaultdict(set)
+    followers = collections.defaultdict[tuple[int, ...], set[int]](set)
     for position in range(length - 1, len(answer)):
         context = tuple(answer[position - length + 1 : position])
         yield from ((position, token) for token in followers[context])
