@@ -63,19 +63,26 @@ func (c policyCheck) listViolations(subject protocol.Subject, disclosures []prot
 		}
 		violations = append(violations, violation{fmt.Sprintf("%s, but %s %s", cause, source, limit), line, requirement})
 	}
-	// The run is allowed if a list has value or generalValue.
-	checkList := func(key, name string, allowed []string, getValue func(protocol.Subject) string, generalValue string) {
-		isExplicit, value := allowed != nil, getValue(subject)
-		if !isExplicit && c.firstRun != nil {
-			allowed = []string{getValue(c.firstRun.Subject)}
-		}
-		if allowed != nil && !slices.Contains(allowed, value) && !slices.Contains(allowed, generalValue) {
-			addViolation(isExplicit, fmt.Sprintf("its %s is %s", name, quoteText(value)), strings.Trim(formatList(allowed), "[]"),
-				key+" = "+formatList(append(slices.Clone(allowed), value)), "another "+name)
-		}
+	addListViolation := func(isExplicit bool, key, name, value string, allowed, missing []string) {
+		addViolation(isExplicit, fmt.Sprintf("its %s is %s", name, quoteText(value)), strings.Trim(formatList(allowed), "[]"),
+			key+" = "+formatList(slices.Concat(allowed, missing)), "another "+name)
 	}
-	checkList("base_models", "base model", c.BaseModels, protocol.Subject.FormatBaseModel, subject.BaseModel)
-	checkList("objectives", "objective", c.Objectives, func(s protocol.Subject) string { return s.Objective }, subject.Objective)
+	baseModels, objectives := c.BaseModels, c.Objectives
+	if baseModels == nil && c.firstRun != nil {
+		baseModels = []string{c.firstRun.FormatBaseModel()}
+	}
+	if objectives == nil && c.firstRun != nil {
+		objectives = []string{c.firstRun.Objective}
+	}
+	if model := subject.FormatBaseModel(); baseModels != nil && !slices.Contains(baseModels, model) && !slices.Contains(baseModels, subject.BaseModel) {
+		addListViolation(c.BaseModels != nil, "base_models", "base model", model, baseModels, []string{model})
+	}
+	// A mix discloses each of its kinds of records, so it needs and allows exactly those.
+	allowedKinds := strings.Split(strings.Join(objectives, "+"), "+")
+	missingKinds := slices.DeleteFunc(strings.Split(subject.Objective, "+"), func(kind string) bool { return slices.Contains(allowedKinds, kind) })
+	if objectives != nil && len(missingKinds) > 0 {
+		addListViolation(c.Objectives != nil, "objectives", "objective", subject.Objective, objectives, missingKinds)
+	}
 
 	lowestMinimum, requiredMinimum, hasUnequalWeights, weakest := math.MaxInt, 0, false, protocol.Privacy{}
 	for _, disclosure := range disclosures {

@@ -24,6 +24,7 @@ func TestRefusalNamesTheLinesThatAcceptTheRun(t *testing.T) {
 		return func(r *run) { r.Privacy = protocol.Privacy{Epsilon: epsilon, Delta: delta} }
 	}
 	setRevision := func(revision string) func(*run) { return func(r *run) { r.Revision = revision } }
+	setObjective := func(objective string) func(*run) { return func(r *run) { r.Objective = objective } }
 	for name, test := range map[string]struct {
 		policy      string
 		ownEpsilon  float64
@@ -49,6 +50,9 @@ func TestRefusalNamesTheLinesThatAcceptTheRun(t *testing.T) {
 		"added revision":        {first: keepRun, next: setRevision("a")},
 		"any revision":          {policy: "base_models = ['base']", first: setRevision("a"), next: setRevision("b")},
 		"other objective":       {first: keepRun, next: func(r *run) { r.Objective = "chat" }, expected: []string{`objectives = ["text", "chat"]`}},
+		"mix of listed kinds":   {policy: "objectives = ['text', 'chat']", next: setObjective("text+chat")},
+		"part of a mix":         {first: setObjective("text+chat"), next: keepRun},
+		"mix with a new kind":   {first: keepRun, next: setObjective("text+chat"), expected: []string{`objectives = ["text", "chat"]`}},
 		"unequal weights":       {first: keepRun, next: func(r *run) { r.HasUnequalWeights = true }, expected: []string{"allow_unequal_weights = true"}},
 		"equal weights":         {first: func(r *run) { r.HasUnequalWeights = true }, next: keepRun},
 		"smaller roster":        {first: keepRun, next: func(r *run) { r.RosterCount = 30 }},

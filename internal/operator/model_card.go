@@ -69,8 +69,8 @@ func describeSelection(run protocol.RunStatus, version uint32) string {
 func describeLoss(run protocol.RunStatus, version uint32) string {
 	for _, point := range run.Losses {
 		if point.Version == version && !run.Settings.Privacy.IsRequired() {
-			return fmt.Sprintf("Its median loss on the held-out data of %d members is %.4f, a change of %+.4f nats per token from the base model.",
-				point.ReportCount, point.Loss, point.Change)
+			return fmt.Sprintf("On the held-out data of %d members, the median change of the loss is %+.4f nats per token, from %.4f for the base model.",
+				point.ReportCount, point.Change, point.Loss-point.Change)
 		}
 	}
 	return "No held-out loss is recorded for it."

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/comparison"
 )
 
 // maximumPointCount bounds Evaluation.Curve, and with it the state and the status of a long run.
@@ -15,16 +16,23 @@ func (r *Run) ListLossPoints() []protocol.LossPoint {
 	return r.appendPoints(append([]protocol.LossPoint{}, r.Evaluation.Curve...), r.GetVersion()+1)
 }
 
-// appendPoints aggregates the open versions below limit as the median base loss plus the median change. Members' data differ
-// more than versions do, so the change depends far less on who reported than the loss does. A run without privacy omits the
-// losses on public text.
+// appendPoints aggregates the open versions below limit as the median base loss of all voters plus the median change of
+// those who reported the version. Members' data differ more than versions do, so the change depends far less on who reported
+// than the loss does. A run without privacy omits the losses on public text.
 func (r *Run) appendPoints(points []protocol.LossPoint, limit uint32) []protocol.LossPoint {
 	e := &r.Evaluation
+	var reports []comparison.Report
+	var baseLosses []float64
+	for member, report := range e.Reports {
+		if e.Voters[member] && (!report.IsPublic || r.Settings.Privacy.IsRequired()) {
+			reports, baseLosses = append(reports, report), append(baseLosses, report.BaseLoss)
+		}
+	}
 	for version := e.FirstOpenVersion; version < limit; version++ {
-		var baseLosses, changes []float64
-		for member, report := range e.Reports {
-			if score, isReported := report.Scores[version]; isReported && e.Voters[member] && (!report.IsPublic || r.Settings.Privacy.IsRequired()) {
-				baseLosses, changes = append(baseLosses, report.BaseLoss), append(changes, score.Loss-report.BaseLoss)
+		var changes []float64
+		for _, report := range reports {
+			if score, isReported := report.Scores[version]; isReported {
+				changes = append(changes, score.Loss-report.BaseLoss)
 			}
 		}
 		if len(changes) > 0 {
