@@ -208,3 +208,15 @@ A [later fix](bugs-screening.md#a-limited-minority-lifted-its-own-limits) narrow
 changed the plan of an existing test, whose statistics have 0.42. [The correction](bugs-rounds.md#a-norm-of-0-from-a-minority-kept-every-later-round-empty) covers what remains.
 
 **Test.** `TestAFalseNormEmptiesNoRoundOfMembersInTwoSizeGroups`.
+
+## A limit that the minimum could not spare emptied every third round
+
+**How it showed.** Two honest trainers with `minimum_updates = 2` made about eight passes over their data, so their updates repeated. From round 116 on, 42 of 131 rounds were empty.
+
+**Cause.** A limit started although it left too few full weights. The empty round ended it, and the next saved update renewed it. Every saved round had the member at its full weight, so the limit protected nothing.
+
+**Fix.** When a limit starts, the `minimum_updates` members with the least evidence keep their full weight. Members that are away count, or a limited minority could train alone meanwhile.
+
+**Still open.** The same cycle occurs while members that could replace the limited one are in the roster but send nothing, and the senders are a majority.
+
+**Test.** `TestScreeningStartsNoLimitThatLeavesFewerThanMinimumUpdates`.

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/placement"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/screening"
 	"sparsemerge/internal/merging"
 )
@@ -27,7 +29,8 @@ type screener struct {
 // screenMembers screens the oldest published round that is not yet screened and whose updates are retained.
 func (s *screener) screenMembers(ctx context.Context) error {
 	var command *round.Screen
-	var memberCount int
+	var memberCount, minimumUpdates int
+	var availableMembers []uint32
 	var updates []screening.Update
 	var request merging.MeasureRequest
 	s.run.readRun(func(state *round.State, run *round.Run) {
@@ -40,7 +43,11 @@ func (s *screener) screenMembers(ctx context.Context) error {
 			if run.AdmitsMember(member) && !command.State.IsWeightLimited(member.ID) {
 				memberCount++
 			}
+			if run.AdmitsMember(member) || (member.State == protocol.MemberActive && run.Participants[member.ID].IsAway) {
+				availableMembers = append(availableMembers, member.ID)
+			}
 		}
+		_, minimumUpdates = run.Settings.ComputeQuorum(len(availableMembers))
 		request.ParameterCount, request.Directory = run.ParameterCount, state.Stores
 		request.Updates = slices.DeleteFunc(run.ListPayloads(command.Version), func(payload placement.Payload) bool { return payload.Round != command.Version })
 		for _, payload := range request.Updates {
@@ -75,6 +82,10 @@ func (s *screener) screenMembers(ctx context.Context) error {
 		if command.State.IsWeightLimited(score.Member) && !previous.IsWeightLimited(score.Member) {
 			command.Reasons[score.Member] = score.FormatReason()
 		}
+	}
+	if len(command.Reasons) > 0 { // A limit that leaves fewer than minimumUpdates full weights would only empty rounds.
+		command.State = command.State.KeepFullWeights(availableMembers, minimumUpdates)
+		maps.DeleteFunc(command.Reasons, func(member uint32, _ string) bool { return !command.State.IsWeightLimited(member) })
 	}
 	_, err = s.log.executeCommand(ctx, &round.Command{Screen: command})
 	return err

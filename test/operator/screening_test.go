@@ -105,3 +105,16 @@ func TestLimitedSignFlipperIsSavedInEachRoundAndKeepsItsResidual(t *testing.T) {
 		})
 	}
 }
+
+// Such a limit would empty the next rounds until the leader ends it, and the member's next update would renew it.
+func TestScreeningStartsNoLimitThatLeavesFewerThanMinimumUpdates(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(4)
+	c.writeAdapter("initial")
+	c.createRun("initial", "screening=true", "rounds=100", "minimum_updates=4")
+	for range 10 {
+		c.trainWithCommonDirection(firms, firms[0])
+		require.NotContains(t, c.runCommand("audit"), protocol.EventWeightLimited)
+	}
+}

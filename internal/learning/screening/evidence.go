@@ -1,8 +1,10 @@
 package screening
 
 import (
+	"cmp"
 	"maps"
 	"math"
+	"slices"
 )
 
 // Screening keeps one cumulative sum (CUSUM) of evidence per member. journal/screening-by-loss-saved.md,
@@ -61,6 +63,15 @@ func (s State) EndWeightLimit(member uint32) State {
 	if s.IsWeightLimited(member) {
 		s.EvidenceSums = maps.Clone(s.EvidenceSums)
 		s.EvidenceSums[member] = evidenceLimit
+	}
+	return s
+}
+
+// KeepFullWeights returns the state in which at least count of members have no limit. It ends those with the least evidence.
+func (s State) KeepFullWeights(members []uint32, count int) State {
+	members = slices.SortedStableFunc(slices.Values(members), func(a, b uint32) int { return cmp.Compare(s.EvidenceSums[a], s.EvidenceSums[b]) })
+	for _, member := range members[:min(count, len(members))] {
+		s = s.EndWeightLimit(member)
 	}
 	return s
 }

@@ -98,6 +98,13 @@ func TestOneUpdateWithEvidenceRenewsALimitThatAnEmptyRoundHasEnded(t *testing.T)
 	require.True(t, record.addUpdates(1, opposing).IsWeightLimited(0))
 }
 
+func TestOnlyTheLimitsWithTheLeastEvidenceEndForTheRequiredFullWeights(t *testing.T) {
+	state, members := screening.State{EvidenceSums: map[uint32]float64{1: 12, 2: 7, 3: 2}}, []uint32{1, 2, 3, 4}
+	require.Equal(t, state, state.KeepFullWeights(members, 2))
+	require.Equal(t, map[uint32]float64{1: 12, 2: 6, 3: 2}, state.KeepFullWeights(members, 3).EvidenceSums)
+	require.False(t, state.KeepFullWeights(members, 5).IsWeightLimited(1))
+}
+
 func TestNoFunctionModifiesAState(t *testing.T) {
 	record := memberRecord{savedCount: 100}.addUpdates(7, opposing)
 	expected := screening.State{EvidenceSums: maps.Clone(record.EvidenceSums)}
