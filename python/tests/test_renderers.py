@@ -167,7 +167,8 @@ def test_linked_style_sheet_that_may_add_words_is_doubtful(sheet, tmp_path):
         ("<img src=bar.gif style='position:absolute;left:0;top:0'>", True),
         ("<img src=https://example.invalid/bar.gif style='margin-left:-50px'>", True),
         ("<span style='background:url(bar.gif)'>due</span>", True),
-        ("<img src=logo.gif>", False),
+        ("<img src=page.gif><span style='position:absolute;top:300px'>due</span>", True),
+        ("<img src=logo.gif><span style='position:absolute;top:900px'>due</span>", False),
     ],
 )
 def test_linked_image_that_may_cover_text_is_doubtful(element, is_doubtful):

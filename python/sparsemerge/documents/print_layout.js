@@ -29,14 +29,25 @@ function removeOverlays() {
   document.adoptedStyleSheets = [sheet];
 }
 
-// A linked image is not loaded. It may cover text if it is a background, or if an element is outside the normal flow.
+// An image without a declared size is assumed to extend this far.
+const IMAGE_SIZE_PIXELS = 500;
+
+function isDisplaced(element) {
+  const { position, inset, margin } = getComputedStyle(element);
+  return /absolute|fixed|-\d/.test(`${position} ${inset} ${margin}`);
+}
+
+// A linked image is not loaded. It may cover text if it is a background, or is near an element outside the normal flow.
 function mayHaveCoveringImage() {
-  const styles = [...document.querySelectorAll("*")].flatMap((element) =>
-    [null, "::before", "::after"].map((name) => getComputedStyle(element, name)),
-  );
-  const isDisplaced = styles.some((style) => /absolute|fixed|-\d/.test(`${style.position} ${style.inset} ${style.margin}`));
-  const hasLinkedImage = [...document.images].some((image) => !image.src.startsWith("data:"));
-  return (isDisplaced && hasLinkedImage) || styles.some((style) => /url\("(?!data:)/.test(style.backgroundImage));
+  const elements = [...document.querySelectorAll("*")];
+  const boxes = elements.filter(isDisplaced).map((element) => element.getBoundingClientRect());
+  const isNearBox = (image) => {
+    const { top, height } = image.getBoundingClientRect();
+    return boxes.some((box) => box.bottom >= top && box.top <= top + Math.max(height, IMAGE_SIZE_PIXELS));
+  };
+  const hasBackground = (element) =>
+    [null, "::before", "::after"].some((name) => /url\("(?!data:)/.test(getComputedStyle(element, name).backgroundImage));
+  return elements.some(hasBackground) || [...document.images].some((image) => !image.src.startsWith("data:") && isNearBox(image));
 }
 
 addEventListener("load", () => {
