@@ -149,6 +149,7 @@ def test_pattern_covers_a_field_of_a_record_and_its_text_elsewhere(suffix, patte
     if is_read_first:
         scan_texts(data=roots)
     assert print_texts(capfd, exclude=[pattern], data=roots) == scan_texts(pattern, data=roots) == PUBLIC | {"Acme"}
+    assert ("only one of its 2 contracts" in PROBLEMS_PATH.read_text()) == is_read_first
 
 
 def test_field_name_restricts_a_pattern_and_is_not_matched_without_an_equals_sign():

@@ -203,11 +203,12 @@ class CorpusScan:
     def _withhold_contracts(self, matcher: TextMatcher, condition: str) -> None:
         """Replaces each copy of an overlapping contract that meets the SQL `condition` by a problem of its file."""
         database, file_ids = self._database, set[tuple[int]]()
-        query = "SELECT file, path FROM copies JOIN files ON id = file WHERE contract = ?"
+        query = "SELECT file, path, contract_count FROM copies JOIN files ON id = file WHERE contract = ?"
         for contract_id, fingerprints in database.iterate_fingerprints(condition) if matcher.groups else ():
             if detail := matcher.describe_overlap(fingerprints):
-                for file_id, path in database.execute(query, [contract_id]).fetchall():
-                    self._add_problem(file_id, Problem(os.fsdecode(path), "excluded", detail))
+                for file_id, path, contract_count in database.execute(query, [contract_id]).fetchall():
+                    scope = f"only one of its {contract_count} contracts, because " * (contract_count > 1)
+                    self._add_problem(file_id, Problem(os.fsdecode(path), "excluded", scope + detail))
                     file_ids.add((file_id,))
                 database.execute("DELETE FROM copies WHERE contract = ?", [contract_id])
         count = "(SELECT count(*) FROM copies WHERE file = ?1)"

@@ -92,14 +92,14 @@ def _measure_run(text: PageText, glyphs: slice) -> _Run | None:
     widths = numpy.nan_to_num(_compute_gaps(text, firsts, seconds)) / font_size
     if not MINIMUM_SPACING_POINTS / font_size < (spacing := numpy.sort(widths)[len(widths) // 2]) < MAXIMUM_SPACING:
         return None
-    outer = text.glyph_indices.take([glyphs.start - 1, glyphs.start, glyphs.stop - 1, glyphs.stop], mode="clip")
-    if (abs(_compute_gaps(text, outer[::2], outer[1::2]) / font_size - spacing) < SPACING_TOLERANCE).any():
-        return None  # It is the width of a space, as in "a U S citizen".
     gaps = numpy.stack([firsts, seconds], axis=1)
-    bigrams = (
-        text.text[first] + text.text[second] for first, second in gaps[abs(widths - spacing) < SPACING_TOLERANCE]
-    )
-    return _Run(gaps[widths < spacing + MAXIMUM_KERNING].tolist(), font_size, spacing, sum(map(str.isalpha, bigrams)))
+    equal_gaps = gaps[abs(widths - spacing) < SPACING_TOLERANCE]
+    letter_gap_count = sum((text.text[first] + text.text[second]).isalpha() for first, second in equal_gaps)
+    outer = text.glyph_indices.take([glyphs.start - 1, glyphs.start, glyphs.stop - 1, glyphs.stop], mode="clip")
+    outer_widths = _compute_gaps(text, outer[::2], outer[1::2]) / font_size
+    if letter_gap_count < MINIMUM_GAP_COUNT and (abs(outer_widths - spacing) < SPACING_TOLERANCE).any():
+        return None  # It is the width of a space, as in "a U S citizen".
+    return _Run(gaps[widths < spacing + MAXIMUM_KERNING].tolist(), font_size, spacing, letter_gap_count)
 
 
 def _find_inner_line_breaks(text: PageText) -> set[int]:
