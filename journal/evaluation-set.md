@@ -32,6 +32,7 @@ part, and later contracts can make text common: otherwise a held-out blank form 
 Of ten corpora with 100 such contracts, eight lost 22 or more from training, or all and therefore their set. If over a tenth of the contracts overlap
 the set, only its near-duplicates are now dropped. That also applies to many drafts of one held-out contract: six with 8% of their words changed, added to 40 contracts,
 were all trained on. A higher threshold cannot separate the cases, because such a draft shares 0.53 to 0.62 of its fingerprints, and the median generated contract 0.35 to 0.54.
+The rest of the collection separates them: with templates, most contracts overlap the set before common text is removed. The exception now needs that too, and 6 or 12 such drafts are all dropped.
 
 The five expected failures now pass. One case remains: among forms whose contracts have 62 words of their own, a draft with every twentieth
 word changed was trained on for 1 of 38 held-out contracts. If only the form's words were changed, none was.

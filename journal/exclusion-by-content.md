@@ -58,12 +58,42 @@ A chain is a series of drafts, each derived from the last, whose end differs in 
 No option missed a copy, a bundle or an independent draft with 2% or 10% of its words changed, among up to 200. A ratio of 10
 instead of 6 changed nothing. The chosen weight errs toward leaving out: a form with 12 instances is lost entirely.
 
+### Series of drafts
+
+That table missed the worst case: a long text, whose drafts each have a few fingerprints that no earlier one has. The contracts are now counted a second time, from the most different one on,
+and one counts only if a tenth of its differences is new. The cells are the drafts that were trained on, of 2,000 in ten series of 200 drafts of 3,000 words, in three orders.
+
+| Rule | Nearest first, farthest first, random | Others withheld of 11,220 legal documents, with 125 excluded |
+| --- | --- | --- |
+| Two unseen fingerprints | 1,517, 1,181, 0 | 218 |
+| Second count | 1,039, 1,116, 0 | 261 |
+| **Second count, a tenth new** | 0, 0, 0 | 285 |
+| Second count, a third new | 0, 0, 0 | 291 |
+
+The forms did not change. **Wrong guess:** sorting suffices, because the last draft has the edits of all others. Two edits within five words make a fingerprint that only the drafts between them have.
+Series of 300 words still lose 208 of 2,000 with every rule. Of those, 59 share under a fifth with the text even before any is common, and such drafts count as unrelated contracts.
+
+Two cases have no fix, because their fingerprints are the same as those of a case with the opposite answer: 16 independent revisions of an earlier draft are a form with its instances,
+and an excluded blank form in 40 contracts is a secret in 40 bundles. Quarantining both would break the rule that a common form does not withhold its instances by default.
+
 ## What stays tied to files
 
 A new file in a renamed excluded directory, and a file that cannot be read, have no known text. They need the inode and the path.
 Storing every earlier path of a moved directory did not terminate on a cycle of links, so an entry has at most one.
-The rule for files that leave a directory that the trainer may not list was deleted with the other rules on times. Such a directory is now reported.
+The rule for files that leave a directory that the trainer may not list was deleted with the other rules on times. 
+A warning for such a directory still trained on its copies. Now an excluded path stops the scan if the cause lies outside it: a permission, an I/O error, a missing renderer or a crash.
+A damaged or encrypted file does not, because every large directory has one, and the firm could only skip them one by one. `--skip` now overrides `--exclude` for the same path, as the way to accept the risk.
 A record of 0.5.0 has no text if its original is gone, so its hashes still cover the files that match them, which are then fingerprinted.
+
+A directory that moves to another file system keeps no inode, and its unread files have no fingerprints. It is recognized as a new directory with a file that has the name and the text of an excluded one whose directory is gone.
+
+| Rejected without a measurement | Why |
+| --- | --- |
+| Stopping when a pattern no longer matches | A deletion or an unmounted share looks the same, and a moved subdirectory does not show |
+| The rule without "new" | One old copy in `Sales` would withhold all of `Sales` during an outage of the excluded share |
+| Withholding only while the known file is there | Deleting that file would release the others |
+
+It costs 8 bytes per directory. The check of patterns with a character class of 0.4.0 was deleted: such a pattern stops the trainer anyway, unless it also matches a name literally.
 
 A running trainer reads new excluded files only before a submission. Its thread would otherwise hold every update beside a busy directory.
 
@@ -84,4 +114,11 @@ excluded texts twice whenever one was new, at 0.34 ms per contract and pass for 
 
 `secure_delete` zeroes free pages, and a rollback journal is deleted by the commit. `synchronous = EXTRA` makes that deletion durable. A write-ahead log would not work on NFS.
 SQLite still leaves old bytes in the gap of a page whose cells it has rebalanced: over ten rounds of withdrawals, at most 5 of 9,228 records left a fragment, and 1 of 12,189 at the end.
-Keeping erased rows for reuse, or encrypting each contract, would avoid that. Neither was built.
+
+| Option | Verdict |
+| --- | --- |
+| `VACUUM` after each withdrawal | It rewrites up to 74 GB for one edited file. Not built |
+| A key per contract | The key's row would leave the same fragments. Not built |
+| **Rows that are never deleted or resized** | Chosen. SQLite overwrites a row of the same size in place, and appends without moving rows. A trigger zeroes the slot, and a passage of the same 64-byte class reuses it |
+
+Of eight seeds with 2,000 records, one left a fragment before. It and three others leave none now. The corpus of 3,782 legal documents grows from 137 to 139 MiB, and its scan takes 32.8, 30.6 and 30.0 s of CPU instead of 33.6, 31.5 and 29.5 s.

@@ -65,6 +65,23 @@ CPU seconds per file in the reading process, without the renderers. The versions
 
 Web pages are slower because each printed page is now rendered, and one of the 12 takes half of the time.
 
+## More rules that became doubts
+
+| Deleted | Now | Lines | Effect on public files |
+| --- | --- | --- | --- |
+| The cells to which each region of a Word table style applies | `markup` if a region hides text, and a rendering if it may | 60 | 1 of 339 judgments and statutes is newly quarantined |
+| Embedding a page's images, fonts and imported sheets, and replacing the words of a linked sheet | Only linked sheets are copied in. The rest is `style-sheet` or `covered` | 90 | None of 172 terms of service changes. Of 130 saved pages 94 are quarantined, and 94 before |
+| Glyph advances and a spacing per gap in PDF text | One median per run of spaced glyphs | 100 | None of 726 NDAs has other text; 4 gain and 2 lose a report. The digits that had a heading's spacing are no longer joined |
+| Two rules for Chromium's blurred shadows | Web pages are printed without shadows. In a PDF such text is lost again, with a report | 55 | None of 726 |
+
+150 NDAs take 28.1, 29.7 and 30.0 s of CPU instead of 30.3, 29.6 and 30.7 s. These attempts failed:
+
+- A median over a sliding window of gaps failed 5 of the 6 tests with expanded text. A run that ends at each word with normal spacing needs no window.
+- Leaving table styles to the rendering: LibreOffice ignores the regions that a style inherits.
+- A doubt for any linked image on a page with a positioned element quarantined a page for its logo. The element must now be near the image.
+
+Not deleted: all linked style sheets (a saved page would need an approval and then contribute its hidden text), and `LISTNUM` fields (contracts use them).
+
 ## Wrong guesses
 
 - We expected the rendering to slow PDF files down. It costs about what the geometric rules did.
