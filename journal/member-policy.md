@@ -42,3 +42,4 @@ A model is identified by its name and, if the first run had one, its revision. A
 - The recorded roster first grew without a check. After a change from the derived minimum to an equal fixed one, growth would have caused a refusal.
 - The operator first got the whole cause, with the firm's list of allowed models.
 - Go matches JSON keys in any case and Python does not, so a struct could have checked another name than the trainer loads. The agent reads maps.
+- A mixed objective was compared as one string, so a policy with `"text"` and `"chat"` declined `text+chat`. The kinds are now compared one by one.

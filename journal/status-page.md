@@ -20,3 +20,7 @@ round. The state therefore keeps, for the last run, a count and the last message
 
 **Refreshes.** Replacing elements cleared the selection. The page now changes only the nodes that differ, and sorts only on request.
 The first phone layout gave a name 60 pixels; a row now has two lines.
+
+**The loss curve.** Each point was the median change plus the median base loss of those who had reported that version. Members evaluate different versions, so with three
+firms whose losses all fell (base losses 3.47, 3.89 and 4.10) the curve jumped by up to 0.6 nats, twice the whole gain. Taking the base loss of all voters for the open versions
+was not enough: after one of two firms changed its sample, `status` showed 3.602 "from 3.600" for a gain of 0.23. Now every point, also a closed one, is its change plus today's median base loss.

@@ -133,11 +133,15 @@ func TestWithdrawnMemberAndNotesAreReadableAtEveryWidth(t *testing.T) {
 	p := browsertest.OpenPage(t, startFakeCluster(t, status).pageURL)
 	p.WaitForText(".alert", status.Members[77].Name)
 	require.Equal(t, []string{"sparsemerge member reinstate NAME", "sparsemerge member revoke NAME"}, p.ListTexts(".alert code"))
-	for _, width := range []int64{768, 1001, 1024, 1301} {
+	for _, width := range []int64{768, 1001, 1024, 1240, 1301} {
 		require.NoError(t, chromedp.Do(p.Context, chromedp.EmulateViewport(width, 768)))
 		p.SaveScreenshot(fmt.Sprint("width-", width))
 		require.Less(t, browsertest.EvaluateScript[int](p, `Math.max(...[...document.querySelectorAll("#members tr")].map(row => row.offsetHeight))`), 250, width)
 		require.Zero(t, measureOverflow(p, "html, .scroll"), width)
+		if width >= 1240 {
+			visibleTitles := `[...document.querySelectorAll("#members th")].filter(cell => cell.offsetWidth).map(cell => cell.textContent)`
+			require.Subset(t, browsertest.EvaluateScript[[]string](p, visibleTitles), []string{"Tokens", "Loss gain"}, width)
+		}
 	}
 	require.Equal(t, []string{"Firm 005"}, filterMembers(t, p, "withdrawn"))
 	require.Equal(t, []string{"withdrawn"}, p.ListTexts("#members .badge.neutral"))

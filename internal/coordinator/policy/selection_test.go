@@ -160,6 +160,15 @@ func TestLateReportsDecideAnUndecidedResultButChangeNoOther(t *testing.T) {
 	e.requireResult(4, false)
 }
 
+func TestNewSampleMovesTheWholeCurve(t *testing.T) {
+	e := newEvaluatedRun(t, 1)
+	e.trainVersions(40, computeHealthyLoss)
+	e.publishVersion(false)
+	e.reportLoss(1, 41, 3.75, 4)
+	points := e.run.ListLossPoints()
+	require.Equal(t, []float64{4, 3.75}, []float64{points[0].Loss, points[len(points)-1].Loss})
+}
+
 func TestLossesOnDifferentSamplesAreNeverCompared(t *testing.T) {
 	for lastLoss, expected := range map[float64]uint32{3.7: 41, 3.9: 40} {
 		e := newEvaluatedRun(t, 1)

@@ -16,9 +16,9 @@ func (r *Run) ListLossPoints() []protocol.LossPoint {
 	return r.appendPoints(append([]protocol.LossPoint{}, r.Evaluation.Curve...), r.GetVersion()+1)
 }
 
-// appendPoints aggregates the open versions below limit as the median base loss of all voters plus the median change of
-// those who reported the version. Members' data differ more than versions do, so the change depends far less on who reported
-// than the loss does. A run without privacy omits the losses on public text.
+// appendPoints adds the median change of each open version below limit. It then sets every point's loss to its change plus
+// the median base loss of all voters: members' data differ more than versions do, so a loss must not depend on who reported
+// that version, or on which sample. A run without privacy omits the losses on public text.
 func (r *Run) appendPoints(points []protocol.LossPoint, limit uint32) []protocol.LossPoint {
 	e := &r.Evaluation
 	var reports []comparison.Report
@@ -28,6 +28,9 @@ func (r *Run) appendPoints(points []protocol.LossPoint, limit uint32) []protocol
 			reports, baseLosses = append(reports, report), append(baseLosses, report.BaseLoss)
 		}
 	}
+	if len(reports) == 0 {
+		return points
+	}
 	for version := e.FirstOpenVersion; version < limit; version++ {
 		var changes []float64
 		for _, report := range reports {
@@ -36,12 +39,14 @@ func (r *Run) appendPoints(points []protocol.LossPoint, limit uint32) []protocol
 			}
 		}
 		if len(changes) > 0 {
-			change := computeCenter(changes)
 			points = append(points, protocol.LossPoint{
-				Version: version, Loss: computeCenter(baseLosses) + change, Change: change,
-				ReportCount: len(changes), Representative: 2*len(changes) >= len(e.Voters),
+				Version: version, Change: computeCenter(changes), ReportCount: len(changes), Representative: 2*len(changes) >= len(e.Voters),
 			})
 		}
+	}
+	baseLoss := computeCenter(baseLosses)
+	for index := range points {
+		points[index].Loss = baseLoss + points[index].Change
 	}
 	return points
 }

@@ -27,8 +27,8 @@ const columns = [
   { title: "State", kind: "", getKey: (member) => member.display_state, format: createStateBadge },
   { title: "Contracts", kind: "number tertiary", getKey: (member) => member.contract_count, format: (member) => formatCount(member.contract_count) },
   { title: "Inclusion", kind: "", getKey: getInclusion, format: formatInclusion },
-  { title: "Tokens", kind: "number tertiary", getKey: (member) => member.token_count ?? 0, format: formatTokens },
-  { title: "Loss gain", kind: "number tertiary", getKey: (member) => member.loss_gain ?? -Infinity, format: formatLossGain },
+  { title: "Tokens", kind: "number contribution", getKey: (member) => member.token_count ?? 0, format: formatTokens },
+  { title: "Loss gain", kind: "number contribution", getKey: (member) => member.loss_gain ?? -Infinity, format: formatLossGain },
   { title: "Refused", kind: "number", getKey: countRefusals, format: (member) => highlightText(formatCount(countRefusals(member)), countRefusals(member) > 0) },
   {
     title: "Last contact", kind: "number secondary", getKey: (member) => member.last_contact_seconds ?? Infinity,
