@@ -113,3 +113,53 @@ step-size probes and the submission, and uploads and waits for 11 s. One step ta
 early to meet the target time, and the turnaround counts from the quorum-th member's last step.
 
 One machine was lost in round 19 or 20, for an unknown reason. Its part in the medians covers only 7 rounds.
+
+## The run with pipelined rounds
+
+400 `sparsemerge-train` processes on 12 machines trained the `scale` workload for 2,452 s, with emulated step and link speeds.
+The test loss fell from 4.186 to 3.619, and was lowest at the end. **That misses DiLoCo's 3.600**, or 3.585 after further tuning,
+for which DiLoCo needs a calculated 5,520 s. The figures are from one run of commit `29ab5d5`.
+
+![Test loss against wall-clock time](../docs/full-size-run.png)
+
+The run does not show the defaults at their intended speed:
+
+- The emulated link also scaled the manifest, which does not grow with the adapter. That added about a third to every round's transfers.
+  From round 19 on, `slowest_link_mbit` was therefore lowered by 27%. Rounds took 20.7 s instead of the planned 14.4 s.
+- 18 members fell nearly two versions behind, and were not saved for most of the run. The agent of that commit could not upload in time at
+  that lag; the [journal](pipelined-rounds.md#emulating-the-scale-workload) has the cause.
+- The coordinate map had an eigenvalue floor of 0.5 instead of the default 0.3.
+
+The emulator and the agent are corrected, but the run has not been repeated.
+
+It also counted the coordinate map within the step's 3.75 s, which favoured it by a tenth. A later
+[rehearsal with 100 trainers](real-trainer-overhead.md) charges the map and compares real trainers with the simulator.
+
+### Method
+
+| Item | Setting |
+| --- | --- |
+| Model | EleutherAI/pythia-14m in float32, rank 32, 393,216 adapter parameters, one sequence of 128 tokens per step |
+| Data | The [simulator's](../docs/simulator.md) split and members for seed 1, with sizes that differ by a factor of 4 |
+| Members | 33 or 34 on each machine of 8 AMD EPYC vCPUs. Each trainer's whole CPU time is limited, so that a step takes 3.75 to 15 s |
+| Links | 5 Mbit/s for both directions together, with transfers scaled to 40M parameters |
+| Servers | 3 coordinators of 2 vCPUs and 1 aggregator, each on its own machine |
+| Test loss | Each exported version in stock PEFT and float32, on the simulator's 32,768 test tokens |
+
+Traffic passes through user-space tunnels on the same vCPUs. [benchmarks/consortium](../benchmarks/consortium/README.md) has the commands and says what is emulated.
+
+### Results
+
+| Figure | Measured |
+| --- | --- |
+| Time | 2,452 s from the first step, plus a calculated 57 s for the map's download |
+| Versions | 121, a median of 20.7 s apart and at most 22.7 s |
+| Share of the time in steps | Median 0.91, lowest 0.45. The CPU limit also slows Python's own overhead |
+| Step time, scaled to the fastest member | Median 3.72 s |
+| Rounds in which a member was saved | Median 74, lowest 2 |
+| Suspended members | None |
+| `verify` | Passes: all manifests, the weights of the last 12 versions and the sums of the last 3 rounds |
+| Peak memory | 0.13 GB per coordinator, 0.97 GB per trainer |
+
+[report.json](../benchmarks/consortium/report.json) has each version's figures, and [members.csv](../benchmarks/consortium/members.csv) each member's.
+400 trainers with a 36M-parameter adapter, hostile members and power losses were [measured only with blocking rounds](full-size-run.md#the-run-with-blocking-rounds).

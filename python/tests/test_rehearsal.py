@@ -215,7 +215,6 @@ def test_exact_version_whose_drafts_loop_is_reported_as_damaged(instruct_directo
     model, tokenizer = create_model(instruct_directory), AutoTokenizer.from_pretrained(instruct_directory)
     layout, agent = AdapterLayout(model), mock.Mock()
     rehearsal = Rehearsal(model, layout, save_adapter(model, instruct_directory, tmp_path))
-    layout.load_values(layout.get_values() + 0.03 * torch.randn(layout.parameter_count))
     task = Task(*[0] * 13)
     evaluator = VersionEvaluator(agent, task, model, [], lambda: 1, rehearsal, is_private=False)
     evaluator.evaluate_version(1, is_preview=is_preview)

@@ -32,8 +32,8 @@ SHRINKAGE_RATE = 0.15
 CANDIDATE_COUNT = 64
 # An answer's divergence below this may be a rounding error, whose ratio to its gradient is arbitrary.
 NEGLIGIBLE_DIVERGENCE = 1e-3
-# This share of the rounds also rehearses a loop, in which a token loses this logit if it repeats this many tokens.
-LOOP_PROBABILITY, REPETITION_PENALTY, REPETITION_LENGTH = 0.5, 4.0, 3
+# In a loop, a token loses this logit if it completes a repetition of this many tokens.
+REPETITION_PENALTY, REPETITION_LENGTH = 6.0, 3
 DAMAGE_LIMIT = 1.0
 # Either is a damage of 1: this divergence per token, or this added loss of an answer's end token, in nats.
 DAMAGING_DIVERGENCE, DAMAGING_END_LOSS = 0.4, 0.5
@@ -112,7 +112,7 @@ class Rehearsal:
         indices = range(HELD_OUT_COUNT, len(self._conversations))
         divergences = []
         with disable_dropout(self._model), torch.enable_grad():
-            if self._loops and generator.random() < LOOP_PROBABILITY:
+            if self._loops:
                 index = len(self._conversations) + generator.randrange(len(self._loops))
                 _take_polyak_step(self._compare_answer(call_model, index)[0].sum(), leaves, anneal)
             for index in generator.sample(indices, min(CONVERSATION_LIMIT, len(indices))):

@@ -11,7 +11,7 @@ from peft import PeftModel
 from sparsemerge.agent.client import Task
 from sparsemerge.training.predictions import disable_adapter
 from sparsemerge.training.public_loss import compute_public_loss
-from sparsemerge.training.rehearsal import DAMAGE_LIMIT, NEGLIGIBLE_DIVERGENCE, Rehearsal
+from sparsemerge.training.rehearsal import DAMAGE_LIMIT, Rehearsal
 from sparsemerge.training.shared_agent import SharedAgent
 
 logger = logging.getLogger(__name__)
@@ -76,7 +76,7 @@ class VersionEvaluator:
         start_time = time.monotonic()
         held_out, public = zip(self._compute_losses(), self._base_losses, strict=True)
         damage = self._rehearsal.measure_damage()
-        if damage > NEGLIGIBLE_DIVERGENCE and not is_preview:  # Only exact versions get votes on the result.
+        if version and not is_preview:  # Only these can replace the start as the result.
             damage += self._rehearsal.measure_loop_damage()
         self._evaluation_seconds = time.monotonic() - start_time
         if damage > DAMAGE_LIMIT:
