@@ -1,10 +1,13 @@
 package consensus
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 // runStarved delivers all messages in one burst per burstInterval, for duration.
@@ -39,9 +42,15 @@ func TestStarvedClusterKeepsItsLeader(t *testing.T) {
 func TestSuddenlyStarvedClusterElectsALastingLeader(t *testing.T) {
 	s := newSimulator(1, 3)
 	s.startCluster(t)
+	firstTerm := s.getLastTerm()
 	s.runStarved(3*time.Second, time.Minute)
 	require.NotNil(t, s.findLeader(), s.describeReplicas())
 	term := s.getLastTerm()
+	var err error
+	if term != firstTerm {
+		err = fmt.Errorf("the leader of term %d was lost: %s", firstTerm, s.describeReplicas())
+	}
+	knownbug.ExpectFailure(t, "A sudden starvation costs an election", err)
 	s.runStarved(3*time.Second, time.Minute)
 	require.Equal(t, term, s.getLastTerm(), s.describeReplicas())
 	s.runFor(silenceMemoryTicks*TickInterval + 4*time.Second)
