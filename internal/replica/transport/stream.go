@@ -132,7 +132,7 @@ func (t *Transport) runStreamReaders(source *peer) {
 
 // readStream returns only with an error.
 func (t *Transport) readStream(ctx context.Context, source *peer, lane consensus.Lane, wasConnected *atomic.Bool) error {
-	ctx, watchdog, stop := wait.WithProgressTimeout(ctx, streamTimeout)
+	ctx, watchdog, stop := wait.WithProgressTimeout(ctx, streamTimeout+t.config.GetExtraTimeout())
 	defer stop()
 	t.mutex.Lock()
 	query := url.Values{"lane": {strconv.Itoa(int(lane))}, "address": {t.addresses[t.config.ID]}}
