@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -74,6 +75,10 @@ func (c *Core) adaptElectionTimeout() {
 	if slices.Sort(repeatedTicks); len(repeatedTicks) > 0 {
 		c.election.extraTicks = min(max(silenceFactor*repeatedTicks[(len(repeatedTicks)-1)/2], electionTicks), maximumElectionTicks) - electionTicks
 	}
+}
+
+func (c *Core) getExtraTimeout() time.Duration {
+	return time.Duration(c.election.extraTicks) * TickInterval
 }
 
 func (c *Core) getElectionTicks() int { return electionTicks + c.election.extraTicks }

@@ -161,6 +161,9 @@ func (c *Core) judgeMeasurement() {
 		if duration == 0 {
 			duration = age
 		}
+		if Step(step) == StepLinks { // The other follower is late too, so the successor's links are no better.
+			followerDuration += c.election.health[successor].ExtraTimeout
+		}
 		excessShare := 1 - float64(slowFactor*followerDuration+slowMargin)/float64(max(duration, 1))
 		lostTime, totalDifference = max(lostTime, time.Duration(excessShare*float64(max(age, duration)))), totalDifference+duration-followerDuration
 	}

@@ -10,9 +10,12 @@ import (
 	"sparsemerge/internal/testbed/knownbug"
 )
 
-// runStarved delivers all messages in one burst per burstInterval, for duration.
+// runStarved delivers all messages in one burst per burstInterval, for duration, and submits a command each second.
 func (s *simulator) runStarved(burstInterval, duration time.Duration) {
 	for end := s.now + duration; s.now < end; s.runFor(TickInterval) {
+		if s.now%time.Second < TickInterval {
+			s.submitCommand(s.replicas[0], func(error) {})
+		}
 		for _, sender := range s.replicas {
 			for _, receiver := range s.replicas {
 				s.linkDelays[link{sender.id, receiver.id}] = burstInterval - s.now%burstInterval
@@ -55,4 +58,17 @@ func TestSuddenlyStarvedClusterElectsALastingLeader(t *testing.T) {
 	require.Equal(t, term, s.getLastTerm(), s.describeReplicas())
 	s.runFor(silenceMemoryTicks*TickInterval + 4*time.Second)
 	require.Zero(t, s.findLeader().core.GetStatus().ExtraTimeout)
+}
+
+// Every link is saturated, and the leader's the most, because it has the most to send.
+func TestOverloadedFollowerDoesNotReplaceALeaderForItsLink(t *testing.T) {
+	s := newSimulator(1, 3)
+	leader, _ := s.startCluster(t)
+	term := s.getLastTerm()
+	s.runStarved(800*time.Millisecond, 4*time.Second)
+	leader.blobLinkDelay = 3 * time.Second
+	s.runStarved(800*time.Millisecond, time.Minute)
+	require.Equal(t, term, s.getLastTerm())
+	s.runLoad(time.Minute)
+	require.NotEqual(t, leader.id, s.findLeader().id, "only the leader's link is still slow")
 }

@@ -73,7 +73,7 @@ func (c *Core) GetStatus() Status {
 		ID: c.config.ID, Leader: c.leader, Term: c.storage.hardState.GetTerm(),
 		LastIndex: c.storage.lastIndex, CommitIndex: c.storage.hardState.GetCommit(),
 		AppliedIndex: c.applied.position.Index, SnapshotIndex: c.storage.snapshotIndex,
-		ExtraTimeout: time.Duration(c.election.extraTicks) * TickInterval,
+		ExtraTimeout: c.getExtraTimeout(),
 		Ready:        c.reads.ready, Recovering: c.recovery != nil, RetiredIDs: membership.RetiredIDs,
 		MissingBlobCount: len(c.repairs.blobs) - c.repairs.lostCount, LostBlobCount: c.repairs.lostCount,
 	}
