@@ -16,6 +16,9 @@ Four rules of a declined run were wrong for an absence:
 - A round with too few remaining members closes empty. Each restart of an agent in a small consortium would publish an empty version, so the round waits unless another shift could fill a new one.
 - A member may rejoin 16 times per version. In a run that waits for that member no version follows, so the limit applies to the announcement.
 
+A hostile majority of one shift could widen the bounds without limit, and end its own weight limits by making rounds empty. Now the medians stay within twice those of all shifts' last reports, and
+only a majority of all shifts ends a limit that way. Screening still follows those present: without it, a hostile minority of a small shift, which is more likely, would go unchecked.
+
 A member rejoins only once it has caught up and its trainer asks for a task. Otherwise half of a consortium that returns in the morning would raise the quorum before it could contribute.
 
 ## Links below `slowest_link_mbit`

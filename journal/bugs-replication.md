@@ -328,6 +328,8 @@ disks later than the leader, so they were still eligible.
 
 ## Starved coordinators lose their leader (open)
 
+The [election timeout](overload.md#the-election-timeout) now follows the silences. A sudden starvation still costs an election, and the lease is unchanged.
+
 **Found by** the developers, in a [fault test](fault-testing.md) on an overloaded machine.
 
 **Symptom.** `TestLeaderDiesAfterCommitBeforeReply` ran with its 400 members on two cores beside 100 busy loops. The term reached 18, and an upload had no reply for two minutes. That was one run.

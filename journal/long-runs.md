@@ -1,5 +1,24 @@
 # Long runs
 
+## The soak
+
+`make soak` had 9 members in three shifts of 100 rounds, three of them agents, and an adapter of 10,000 parameters. Each of three passes injected all 69 faults, with 8,000 healthy rounds between them, so that no restart hid a leak.
+Nothing reinstated a member. It took 69 minutes on two to four cores of an overloaded host, with the code from before this entry's changes to the timeouts.
+
+| Up to version | 1,291 | 3,333 | 5,340 | 6,917 | 9,042 | 12,142 | 14,849 | 16,279 | 17,682 | 20,034 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Most cores | 2 | 2 | 2 | 2 | 4 | 4 | 4 | 2 | 2 | 4 |
+| Largest server, MB | 87 | 91 | 92 | 89 | 117 | 119 | 117 | 91 | 91 | 118 |
+| Its disk, MB | 8.9 | 11.8 | 14.1 | 16.5 | 20.4 | 24.6 | 27.4 | 29.3 | 32.0 | 35.1 |
+| Largest agent, MB | 36 | 34 | 35 | 37 | 43 | 45 | 43 | 38 | 36 | 44 |
+| Its disk, MB | 1.5 | 2.6 | 2.5 | 2.5 | 2.5 | 2.5 | 2.5 | 2.6 | 2.5 | 2.6 |
+| Median round, s | 0.24 | 0.19 | 0.20 | 0.24 | 0.17 | 0.12 | 0.14 | 0.28 | 0.28 | 0.13 |
+
+Memory follows the number of cores and not the rounds; the round time follows the cores and the host's load. A server's disk grows by 1.4 kB a round, as manifests and the audit log may.
+The longest pause was 7.5 s after a power loss, and 5.0 s after the loss of one server. One simulated member missed 28 rounds in a row without violating the checker's rule for live members; the cause was not determined.
+
+**The checker reported 33 violations, all false.** Each was the second round after a change of shift, which closes empty when too few of its roster remain. The checker now accepts that.
+
 ## Release 0.5.0
 
 Both runs used the command in `docs/guarantees.md` at `d57483a`, on 8 and 6 AMD EPYC cores, beside other jobs on the other cores.

@@ -50,6 +50,9 @@ A member never falls back: BBR's start overshoots its small buffer, and Reno wou
 **The fallback to Reno was removed.** BBR's start overflows a member's own small buffer, which looked like congestion on every server of a healthy reference run.
 One run each, with and without it: a median download of 2.9 and 1.2 s, and 2.0 and 1.2 s from the close to the version, because Reno restarts after idleness. With 60 members and 400M parameters, rounds took 10.0 and 8.4 s.
 
+**A second attempt** counted only the connections between servers, and required 10% loss on six of eight. With 200 members, 20M parameters and saturated links of 80 Mbit/s, mean rounds took 15.7, 14.9 and 13.1 s with it,
+and 14.5, 12.9 and 12.4 s without. It also fired in all three healthy runs at 500 Mbit/s, so it was dropped. Only links of about 3 Mbit/s did better with the original fallback.
+
 ## Resumed uploads
 
 A stored prefix would need a quota, an expiry and a second write in each handler. Instead the handler keeps running, and the next request's body is spliced into its reader.

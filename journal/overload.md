@@ -36,7 +36,45 @@ but went through 4 terms in 130 s.
 - **Timeouts follow silences that ended.** An outage gives no sample, so it does not delay the next failover.
 - **No TLS resumption.** It keeps the key exchange, which was about 45% of a handshake.
 
-A process that is stopped for seconds at a time still loses its leadership, as `TestStarvedClusterKeepsItsLeader` shows: a follower cannot tell that from a crash within the failover time.
+## The election timeout
+
+A follower cannot tell one long silence from a crash, but it can tell that silences keep ending. The timeout is three times the second longest silence of the last 15 s that most peers have ended, from 1 to 5 s.
+The streams' timeouts and the retries of a campaign follow it. In the simulation, bursts that grow to 3 s keep the leader; sudden ones cost elections, and the next leader then lasts.
+
+| Option | Result |
+| --- | --- |
+| An isolated leader keeps its role, and followers ignore old pre-votes | not built: three rules, and requests would still fail in every silence |
+| The longest silence of any peer | not built: each restart would delay the next failover |
+| Only the election timeout follows, not the retries | no leader after a minute of bursts, because each candidate gave up before its votes arrived |
+
+The lease stays at 3 s, because it bounds a revocation.
+
+## Where the bytes go on saturated links
+
+With every link at a third of the traffic (60 members, 4M parameters), the first round took 79 s in place of 18, and the term rose from 3 to 16. Each protection added load:
+
+1. Merge sessions were late one after the other, so the leader read every slice itself. Its Raft streams stalled, and each new leader started again. Now at most a third of the sessions are replaced for being slow,
+   the timeouts follow the other sessions' ended silences, and the screening waits a minute before it moves to the leader.
+2. Every round called all substitutes, because a member's reported lead time is a median of five uploads and takes five rounds to follow. The timeout now [follows the quorum's arrival](selected-uploaders.md#a-late-quorum).
+3. The leader has the most to send, so it looked slow and transferred its role. The successor's extra timeout now counts as part of its link's time.
+
+The first two with the election timeout, not measured apart: `--fault-kinds overload` with 100 members, 10M parameters, `--stores 2` and healthy rounds of 3 s, three alternating runs on 32 shared cores, both with the fallback to Reno.
+
+| | Rounds under the fault, s | Reassigned sessions | Screenings by the leader |
+| --- | --- | --- | --- |
+| Before | 15, 22; 13, 21, 19; 15, 19, 23 | 12, 33, 40 | 1, 3, 3 |
+| After | 17, 22, 24; 14, 17, 18, 15; 15, 16, 17, 18 | 3, 1, 4 | 0 |
+
+The link allows 9 s. **A wrong guess** was that the rest is waste. With 200 members, 20M parameters and links of 80 Mbit/s, only 11% of the uploads are not saved. A round's phases use different links in turn:
+the stores' ingress, the leader's for the sums, its egress for the delta, and the stores' for the previews. A lighter load does not shorten them:
+
+| Mean round, s; three runs, the first two on a contended host | Planned at 3 s | Planned at 9 s | The busiest link allows |
+| --- | --- | --- | --- |
+| `--stores 2` | 14.5, 12.9, 12.4 | 13.9, 13.9, 14.2 | 6.7 |
+| `--stores 1`, whose coordinators store payloads | 19.8, 19.9, 19.7 | 18.5, 16.9, 15.2 | 9.3 |
+
+So a limit on the concurrent uploads was not built: it could gain little with two stores per replica. With links of 3 Mbit/s, whose queue of 64 KiB makes a handshake take over a second, the cluster still
+loses its leader repeatedly, and rounds take 36 s or more in place of 12.
 
 ## Space for the log, and leases
 

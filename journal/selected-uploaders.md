@@ -54,9 +54,23 @@ The grace time existed because the plan knew no latency. Members now report thei
 
 With priority in every round, one silent member made each round of 0.1 s last its timeout of over 1 s, so after five timeouts it has priority only in every third.
 
-A client that reports nothing gets 1 s. If most members are such clients and are later than both that and the plan, the quorum is first come, first saved; the grace time used to cover that case.
+A client that reports nothing gets 1 s.
 
 **A wrong guess:** that a selected member should always send from its residual, because the round counts on it. In rounds shorter than the lead time the agent then sent before the trainer had its task,
 and a run advanced four rounds for each delta. It now does so only with an unsent delta, after a miss, as a substitute, in a long step or on a slow link.
 
 Applying that rule to a trainer with files, which waits for two misses, was tried and undone: after an empty round, the update from the residual took the round from a trainer that was only a second late.
+
+## A late quorum
+
+If most clients reported no lead time and all were late, the quorum was first come, first saved, against invariant 9. The state now records when each member's update arrived. If the fastest quorum
+was late, the next timeout is its time, at most four timeouts, and twice that if most members report nothing.
+
+| Option | Result |
+| --- | --- |
+| A coordinator measures the lead time of such a client, stale uploads included | not built: a trainer that stops at the close uploads nothing, and the median would also lengthen the round, in a loop |
+| Double the last round's time in every third round | not built: it can stay out of phase with a late member's turns |
+| The last round's time to its quorum | not built: a minority that makes the round call substitutes could double it again and again |
+| **The quorum-th of the members' last arrival times, without substitutes** | chosen |
+
+**The cost:** without reports, a silent member doubles a late quorum's round, because the state cannot tell it from a slow one. Two tests had asserted the opposite; their members now report a lead time.

@@ -37,6 +37,12 @@ a run of 30 members kept 84% of its rate of rounds.
 
 A leader whose own work saturates its link looks slow too. With 30 servers of 100 Mbit/s and no fault, the leader changed twice in five rounds, probably for that reason.
 
+A transfer ended before the next probe of the quorum, so the new leader's tasks started up to 0.5 s late; the change of the leader now wakes them. A lower tolerance would save up to a second more,
+but was not tried, because a busy machine would then change its leader more often.
+
+**A slow store** kept its uploads while it answered the leader. It now loses them, and its copies and downloads, while the merge pool gives it no partitions: 15 s from its second late merge, doubling up to 4 minutes.
+With 100 members, 10M parameters and healthy rounds of 2.6 to 3.2 s, its first two rounds took 4.3 to 4.8 s either way; the later ones took 2.9 to 4.4 s before, and 2.7 to 3.3 s in the two runs on a quiet host after.
+
 A slow follower costs no commit. Its members leave by their own measurements, and each return that does not last doubles the time until the next.
 
 **A lagging follower still answers no view or download.** It lags on the entry that publishes a version, so it lacks what members ask for next, and only a current roster may admit a member.
