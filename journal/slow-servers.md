@@ -41,7 +41,8 @@ A transfer ended before the next probe of the quorum, so the new leader's tasks 
 but was not tried, because a busy machine would then change its leader more often.
 
 **A slow store** kept its uploads while it answered the leader. It now loses them, and its copies and downloads, while the merge pool gives it no partitions: 15 s from its second late merge, doubling up to 4 minutes.
-With 100 members, 10M parameters and healthy rounds of 2.6 to 3.2 s, its first two rounds took 4.3 to 4.8 s either way; the later ones took 2.9 to 4.4 s before, and 2.7 to 3.3 s in the two runs on a quiet host after.
+With 100 members, 10M parameters and healthy rounds of about 3 s, rounds 3 to 5 of its slow link took 3.1 to 4.8 s in six runs before, and 2.7 to 3.2 s in two runs on a quiet host after.
+Four runs on a contended host had up to 6.1 s, and the runs did not alternate. The first two rounds are unchanged, at 1.5 to 1.8 times the median.
 
 A slow follower costs no commit. Its members leave by their own measurements, and each return that does not last doubles the time until the next.
 
