@@ -17,10 +17,16 @@ The screening then read them all again, one after the other.
 | Question | Options | Choice |
 | --- | --- | --- |
 | Sessions | A request per batch needs a session table, ids, eviction and a detection of repeated requests, and a separate heartbeat to tell busy from paused | One full-duplex request per aggregator and round. The session is the request, a broken connection is its loss, and the response carries the progress |
-| Reading | Byte ranges need two round trips, for the lengths and then the segments. One request per store and batch needs regrouping for each fallback | One request per update; the store cuts the slice, which is itself a valid payload |
+| Reading | Byte ranges need two round trips, for the lengths and then the segments. One request per store and batch needs regrouping for each fallback | The store cuts the slice, which is itself a valid payload. At first one request per update; now [batches](#batched-slices) |
 | A slow store | A timeout is either long or cancels good reads | The next store is asked after three times the typical duration, and the loser is asked last for 30 s |
 | Integrity of a slice | A digest per partition would add 100 kB to each log entry at 400M | The store verifies its file, and the checksum covers the rest |
 | Balance | The segments' sizes need no extra request, but a dense segment has fewer bits per entry | The store counts the entries of 7 to 15 updates, as the leader did |
+
+## Batched slices
+
+With 4,000 members and 27 stores, one request per update and aggregator made 65,000 a round, and 64 slices in flight were only 4 MB. The feared regrouping is not needed: a member has the same store index in every
+replica, so nine sets of stores cover all payloads, and one hedged request reads a batch's payloads of one set, up to 2 MiB. A store omits what it lacks, and the rest is asked for again.
+By calculation that leaves 8,000 requests. Pushing slices with the copies was rejected: the ranges are chosen after the first updates, and stale updates would be pushed too.
 
 ## Failures
 
@@ -72,3 +78,5 @@ An aggregator could otherwise get any member limited. A spot check misses a lie 
 | The same, with the loads and the counting in separate loops (chosen) | 2.9 ms | |
 
 The second column is an unrealistic case that the benchmark had; it misled the first comparison.
+
+Counting 15 words in 4-bit fields before the bytes took `BenchmarkScoreRoundOf240Updates` from 285, 388 and 416 ms to 221, 232 and 256 ms (alternately, on a busy core).

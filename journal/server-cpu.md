@@ -57,6 +57,20 @@ Without a limit they all entered the run queue, and each step of the prefetch wa
 backlog. The limit may cost 2% of the CPU time. The 1.6 s seen on separate machines was not reproduced on one; there the leader also
 sends about 300 MB per round to two aggregators through a tunnel.
 
+## On the wide-area network
+
+The reference on 7 emulated machines, three runs each. User and kernel times are the servers' from version 2 to version 6. The forwarding runs in `bench` itself, takes
+7 more cores, and is not counted.
+
+| Build | `server_cpu_seconds_per_update` | User, s per round | Kernel, s per round |
+| --- | --- | --- | --- |
+| Three stores with saturated links | 0.236, 0.210, 0.202 | 39, 39, 38 | 24, 19, 21 |
+| Six stores, batched slices and cheaper screening | 0.183, 0.180, 0.187 | 36, 33, 33 | 16, 15, 18 |
+
+So a third is kernel time: segments of 1,448 bytes, TUN devices and files. In a profile of the aggregators on a busy machine, validating took 22%, merging 16%, screening 13%, receiving and writing copies 15%,
+and the scheduler 7%. An update now has 2.7M entries, so **its two decodings alone take 33 ms on an idle core, of a goal of 40.** The loop has 57 instructions; reading its assembly found about 12 to save, or 5% of the total.
+Only a new update format with several entries per symbol, together with fewer copies, could approach the goal.
+
 ## Not built
 
 | Idea | Gain per update | Why not |

@@ -61,6 +61,20 @@ The entry records the stores. A function of the digest needs no state, but moves
 **A wrong guess:** that the member's id could select its upload store modulo all stores, and its copies' stores modulo those of a replica. The two are correlated.
 With three stores per replica, one of each got no copy at all: 9 to 11 MB fsynced per round against 22 to 25. The unit test had numbered its stores differently.
 
+## A coordinator beside a single store
+
+With one store per replica, the reference's 1.6 GB of traffic each way passed through three links, while the coordinators' three were idle. Over six links the roofline falls from 4.5 s to 2.6 s.
+
+| Coordinators as stores | Busiest store's MB in and out a round | Median wait for a receipt | Between versions, three alternating runs |
+| --- | --- | --- | --- |
+| Never | 556, 614 | 2.4 to 2.8 s | 7.4, 8.7, 8.8 s |
+| They take half of the copies (calculated) | 330, 500 | | |
+| **Half of the uploads and copies** | 330, 365 | 1.0 s | 6.4, 6.5, 6.2 s |
+
+The last build also had batched slices and cheaper screening, which change no byte. From two stores on, a coordinator takes no payloads: at 400M the sums and the delta need its link.
+
+**Not built: only a majority of copies.** It would save a quarter of the bytes and about 9% of the CPU time (from the profile). But every slow store would then cost a timeout, and a replica would no longer have all payloads.
+
 ## Congestion
 
 The first supervisor marked a store unavailable after 2 s, and the others fetched its payloads at once. With 80 members, 16M parameters, 9 stores and saturated links of 25 Mbit/s:
@@ -85,7 +99,7 @@ The local copy's hash is redundant, and worth 0.7 ms at 1.3 MB. It stays because
 A profile of 27 stores on four cores (200 x 40M) found 51% of their time in TLS handshakes. A slice read whose three stores were late went on to ask all others, each on a new connection.
 Asking only the named stores for the first 10 s left 32%, and the merge's share rose from 4% to 16% (the first 50 s of one starved run each; the effect on a round was not measured).
 The rest is probably cold connection pools, and hedged reads whose cancellation closes their connection.
-Batching the slice requests would gain little: a slice of 1/27 takes 0.9 ms to add, 0.1 ms to parse and 0.025 ms to cut.
+A slice of 1/27 takes 0.9 ms to add, 0.1 ms to parse and 0.025 ms to cut, so batching them seemed useless. That overlooked the requests' connections; they are now [batched](merge-from-stores.md#batched-slices).
 
 ## The checksum's key
 
