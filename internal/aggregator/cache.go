@@ -142,6 +142,12 @@ func (c *downloadCache) serveMember(writer http.ResponseWriter, request *http.Re
 		writer.Header().Set("Content-Type", "application/json")
 		return json.NewEncoder(writer).Encode(blobs)
 	}
+	// The first use of writer ends the heartbeats, without which a member would leave a cache that is still filling.
+	if request.Header.Get("Range") == "" && index.Size > 0 {
+		if _, err := c.startFetch(index, 0)(); err != nil {
+			return protocol.NewRefusal(protocol.CodeUnavailable, "fetch blob %s: %v", grant.Blob, err)
+		}
+	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	http.ServeContent(writer, request, "", time.Time{}, c.openBlob(index))
 	return nil

@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -234,5 +235,30 @@ func TestChunkCacheIsBoundedInSizeAndTime(t *testing.T) {
 		require.Equal(t, chunkCacheSize, cache.chunks.Len()*shard.ChunkSize)
 		time.Sleep(chunkLifetime + time.Second)
 		require.Zero(t, cache.chunks.Len())
+	})
+}
+
+// headerObserver records when the handler first uses the response, which ends the heartbeats of a real server.
+type headerObserver struct {
+	*httptest.ResponseRecorder
+	firstUseTime time.Time
+}
+
+func (o *headerObserver) Header() http.Header {
+	o.firstUseTime = cmp.Or(o.firstUseTime, time.Now())
+	return o.ResponseRecorder.Header()
+}
+
+// A member leaves a cache that is silent for a second, and would then take a coordinator's link from the caches' own fill.
+func TestFillingCacheKeepsItsHeartbeatsUntilItHasContent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(1, 1)
+		network.startHeartbeats(t)
+		response, request := &headerObserver{ResponseRecorder: httptest.NewRecorder()}, httptest.NewRequest(http.MethodGet, "/", nil)
+		request.SetPathValue("digest", network.index.Digest.String())
+		request.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{PublicKey: ed25519.PublicKey("member")}}}
+		handleRefusals(network.servers[0].cache.serveMember).ServeHTTP(response, request)
+		require.True(t, bytes.Equal(network.content, response.Body.Bytes()))
+		require.Zero(t, time.Since(response.firstUseTime), "expected no wait after the first use of the response")
 	})
 }
