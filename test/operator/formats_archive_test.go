@@ -90,7 +90,7 @@ func TestWriteStoredFormats(t *testing.T) {
 
 	// Without a coordinator, the second member's update stays in its outbox.
 	require.NoError(t, coordinator.StopProcess())
-	require.ErrorContains(t, s.submitInt8Delta(outbox, task), "the delta is stored")
+	require.ErrorContains(t, s.submitInt8Delta(outbox, task), "has not recorded the mark of the last delta")
 	require.NoError(t, saved.agent.StopProcess())
 	require.NoError(t, outbox.agent.StopProcess())
 	expected.Members = map[string]storedMember{
