@@ -95,3 +95,26 @@ resolve 0.02 nats, in either direction. Version 6 of run 4 was worse by 0.045 (s
 
 **Damage.** With the rehearsal disabled, six trainers took a two-layer chat model from a test loss of 9.28 to 5.90, and from 16 ended answers to 0. The run paused itself at version 7.
 `export` and the members delivered version 1, which ends 16.
+
+## The size of a member's sample
+
+A member now evaluates 4,096 tokens on any machine, and a slow one evaluates fewer versions. The rule that sized the sample by the processor is deleted.
+Two adapters of SmolLM2-135M-Instruct differed by 0.019 on 200 passages of 25 contracts, with a deviation of 0.076 between passages. Resampling those gives the chance to misjudge 0.02 nats:
+
+| Sample | One member | At least half of eight |
+| --- | --- | --- |
+| 2 passages, as one thread had | 0.36 | 0.32 |
+| 16 passages of 2 contracts | 0.21 | 0.056 |
+| **16 passages of 25 contracts** | 0.12 | 0.013 |
+
+**Abstention was not built.** A missing vote counts against both outcomes, so members that abstain within their standard error would leave every small change undecided,
+although their majority is usually right. A minimum sample would also silence a small member about a change of 0.3 nats.
+
+The run of eight trainers was repeated with this sample and an early form of the [rehearsal against loops](preserving-answers.md#loops), once, on an overloaded machine.
+
+| Run | Trainers | Median held-out loss | Result |
+| --- | --- | --- | --- |
+| 1: 24 rounds | All | 2.956 to 2.709, lower for all eight | Version 24. Its test loss is 2.671, from 2.953, and it ends 15 of 16 drafts |
+| 2: `run continue`, 14 rounds | 2 killed and 2 stopped at version 7, and restarted after the end | 2.709 to 2.785, higher for all eight | The start, decided by the four that remained |
+
+All members had identical files after each run. **The refresh again gained nothing.** It restarts with full steps, and had only a few of them per member to anneal.

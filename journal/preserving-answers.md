@@ -25,9 +25,45 @@ model-written, and both were seen while choosing among the rows. Counts are gree
 
 The last four rows also have later changes to the recipe. A third run of the released design, with eight trainers, 36 rounds and other unseen prompts, gave 13, 15 and 15, 16.
 
-**The goal is met for the loss (1.02 and 1.07 of the improvement) and at temperature 0.7, and missed for greedy decoding:** 15, 11 and 13 drafts.
+That met the goal for the loss (1.02 and 1.07 of the improvement) and at temperature 0.7, and missed it for greedy decoding: 15, 11 and 13 drafts.
 The drafts share one form, so they tend to fail together, and the effect of the openings is within that noise. Halving the divergence from 0.15 did not help.
-Untried: rehearsing on the adapter's own greedy answers, which would reach the loops themselves but makes members generate text.
+
+## Loops
+
+**The base model is no target in a loop.** It loops in a quarter of its own greedy answers to the package's drafting prompts, and once a phrase has repeated it
+continues that phrase. Those answers had been discarded. They are now rehearsed, with a lower logit for each token that would complete a repeated sequence.
+All answers are now greedy, so the operator generates no more than before: 367 end, and 70 are loops.
+
+Counts are greedy answers in bfloat16 that end within 200 tokens. *Tuning* is four forms of 16 drafting prompts, the drafts first. *Unseen* is two other forms and 16 unrelated
+prompts, which chose nothing. The loss is on 25 other contracts. One run each.
+
+| Adapter | Tuning | Of 64 | Unseen, of 48 | Loss |
+| --- | --- | --- | --- | --- |
+| None | 15, 14, 12, 14 | 55 | 47 | 2.926 |
+| None, after 20 steps on loops; sequences of 4 tokens, penalty 4 | 15, 14, 14, 16 | 59 | | 2.927 |
+| The same on answers that were generated without repeated sequences | 15, 14, 13, 15 | 57 | | 2.926 |
+| The earlier design: four trainers, 30 rounds | 12, 11, 6, 14 | 43 | 48 | 2.613 |
+| That adapter after 30 steps on loops; 4 tokens, penalty 8 | 15, 15, 14, 16 | 60 | | 2.619 |
+| The same; 3 tokens, penalty 4 | 16, 16, 14, 16 | 62 | | 2.620 |
+| In a run, in half of the rounds; 3 tokens, penalty 4; eight trainers, 75 steps in all | 15, 16, 11, 14 | 56 | 47 | 2.643 |
+| **In every round; 3 tokens, penalty 6; four trainers, 30 rounds** | 16, 16, 12, 13 | 57 | 47 | 2.593 |
+
+The goal holds for the drafts and the unseen prompts, with 1.06 of the earlier design's improvement. It does not for two of the tuning forms, where the result equals the base model.
+Most remaining failures are lists without an end. The counts depend on rounding: in another batch, the drafts of the first, fourth and last two rows were 14, 9, 15 and 16.
+Repeated sequences in contracts did not become less probable: their loss was 0.337, against 0.348 with the earlier design.
+
+**Wrong guess:** that the steps on a finished adapter predict a run. In the run of eight, the loss of repeated tokens in loops rose only from 0.43 to 0.54, against 0.89 on the finished adapter.
+A step in every round with the higher penalty also reached 0.89. The two changes were not separated.
+
+**The check.** Teacher forcing gave 0.2 to the adapter with 43 of 64. Members now also decode 32 unrehearsed drafting prompts with each exact version, and 20% more loops than the base model's are a damage of 1.
+That takes 35 s on one core, so previews and the start are not decoded. With the start included, all members of a refresh stopped training together for minutes.
+
+| Version | Damage without decoding | Added by decoding |
+| --- | --- | --- |
+| The earlier design, version 20 | 0.25 | 1.41 |
+| The same run, version 30 | 0.20 | 0.31, **missed** |
+
+The base model loops in 6 of the 32, so a lower threshold would reject healthy versions by chance.
 
 ## Decisions
 
@@ -51,4 +87,4 @@ Untried: rehearsing on the adapter's own greedy answers, which would reach the l
 ## Not measured
 
 Larger models, long runs and many members. With less noise, more of the divergence is real learning, so shrinkage will cost loss there; `answer_divergence` sets that trade.
-The damage measure finds broken models, but not a loop on one form of prompt: it gave under 0.3 to the runs with 9 and 11 of 16 greedy drafts.
+Every run had one conversation per round. Larger rounds take up to eight and a loop, which by calculation is over 5% of a GPU's time; whether they need more than one is unknown.

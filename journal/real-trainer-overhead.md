@@ -100,3 +100,22 @@ One real `sparsemerge-train` on one thread, after its first nine rounds. The mac
 A large adapter on one CPU thread needs steps of over 1,000 tokens to dilute its submissions.
 Many files cost through the monitor, which checks for a quarter of the time and competes for the interpreter. The emulated consortium was not run again;
 it stretches a step of 60 ms to seconds, and Python's fixed costs with it, so it probably stays below 0.95.
+
+## Rounds of 6 seconds with previews
+
+All links have 5 Mbit/s with transfers scaled to 40M parameters. One run each, at a load average above 100. Shares are of wall-clock time, after the first five or six rounds and over the whole run.
+
+| Trainers | Later rounds | Whole run, median |
+| --- | --- | --- |
+| 12 of `scale` for 5 minutes; the whole process is stopped between slices | 0.61 to 0.73 | 0.60 |
+| The same; only the main thread sleeps | 0.82 to 0.90 | 0.80 |
+| 3 of SmolLM2-135M for 7 minutes, at full speed: rank 32, steps of 1,024 tokens, no rehearsal, an evaluation of about 1 s | 0.94 to 0.97 | 0.88 |
+
+**The first row is mostly an artifact, and the second is no gain of the product.** The polling threads took 60 to 70 ms of processor time per round, under 1% of a core.
+But they poll by the wall clock, and were charged to a share of 2 to 5% of a core. The emulation now slows only the main thread.
+
+Emulated trainers then do not wait for their links: their share equals that of the steps in their main thread's processor time. Per round, the steps took 181 ms, shrinkage 7.7, probes 4.8, evaluation 4.5,
+writing the delta 2.2, the move to a start point 1.2, the change's norm 1.2, and the rest 6. **So 0.95 is missed when a round is one step of 128 tokens**, and the simulator, which charges only matrix operations, is about a tenth too fast there.
+
+With 40M parameters a round takes 0.45 to 0.6 s of one thread, of which 0.2 s is shrinkage at rank 16 and 0.37 s at rank 66; one pass over the vector takes 0.015 s.
+Not built: treating consecutive standby rounds as one round, which would save a third of these costs but changes the step-size control.
