@@ -18,6 +18,7 @@ Memory follows the number of cores and not the rounds; the round time follows th
 The longest pause was 7.5 s after a power loss, and 5.0 s after the loss of one server. One simulated member missed 28 rounds in a row without violating the checker's rule for live members; the cause was not determined.
 
 **The checker reported 33 violations, all false.** Each was the second round after a change of shift, which closes empty when too few of its roster remain. The checker now accepts that.
+With that and the new timeouts, 6,000 rounds with one pass over the faults had no violation on three cores: 102 to 107 MB in a server after the first tenth, and rounds of 0.11 to 0.13 s.
 
 ## Release 0.5.0
 

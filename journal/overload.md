@@ -47,7 +47,7 @@ The streams' timeouts and the retries of a campaign follow it. In the simulation
 | The longest silence of any peer | not built: each restart would delay the next failover |
 | Only the election timeout follows, not the retries | no leader after a minute of bursts, because each candidate gave up before its votes arrived |
 
-The lease stays at 3 s, because it bounds a revocation.
+**The cost:** faults in quick succession can lengthen it too. In the soak, a cut-off leader then paused the rounds for 3.7 s and a paused one for 2.6 s, against 1.1 s each alone. The lease stays at 3 s, because it bounds a revocation.
 
 ## Where the bytes go on saturated links
 
@@ -56,7 +56,7 @@ With every link at a third of the traffic (60 members, 4M parameters), the first
 1. Merge sessions were late one after the other, so the leader read every slice itself. Its Raft streams stalled, and each new leader started again. Now at most a third of the sessions are replaced for being slow,
    the timeouts follow the other sessions' ended silences, and the screening waits a minute before it moves to the leader.
 2. Every round called all substitutes, because a member's reported lead time is a median of five uploads and takes five rounds to follow. The timeout now [follows the quorum's arrival](selected-uploaders.md#a-late-quorum).
-3. The leader has the most to send, so it looked slow and transferred its role. The successor's extra timeout now counts as part of its link's time.
+3. The leader has the most to send, so it looked slow and transferred its role. The successor's extra timeout now counts as part of its link's time. That was tested only in the simulation.
 
 The first two with the election timeout, not measured apart: `--fault-kinds overload` with 100 members, 10M parameters, `--stores 2` and healthy rounds of 3 s, three alternating runs on 32 shared cores, both with the fallback to Reno.
 
