@@ -116,3 +116,22 @@ and a download costs 63 s each time. It remains the best candidate for long runs
 
 **Wrong guesses.** That the shrinkage's bias or the map of version 0 explains long runs: they cost 0.003 and under 0.009. That annealing wastes the last tokens in flat directions, and damping only the
 sharp ones could replace it. That B, whose size is mostly a random walk, could be denoised by its singular values. That the loss in mid-run predicts the end: smaller steps lead by 0.05 there, and end behind.
+
+## Through a real cluster
+
+Seed 1, one duration each, which was chosen beforehand from the first model's validation losses. The estimate moves the validation loss to DiLoCo's at 0.001 per 1% of the time, a slope from `quick`. It is no measurement.
+
+| Workload | Time; DiLoCo's over it | Rounds | Validation loss; DiLoCo's | Test loss; DiLoCo's | Estimated speedup |
+| --- | --- | --- | --- | --- | --- |
+| `wide` | 1,229 s; 2.99 | 154 | 2.9942; 3.0057 | 3.0286; 3.0361 | 3.4 |
+| `quick` | 1,225 s; 3.00 | 192 | 3.7291; 3.7267 | 3.6760; 3.6734 | 2.9 |
+| `scale` | 1,664 s; 3.32 | 266 | 3.6394; 3.6306 | 3.5895; 3.5845 | 3.0 |
+| `tokens` | 831 s; 2.69 | 125 | 3.6567; 3.6455 | 3.5951; 3.5911 | 2.4 |
+
+The first model was too optimistic by about 0.015 on `scale` and `tokens`, so both durations were too short.
+
+**Attacks** on `quick` with 3 hostile members of 30, for 400 s (`research/results/screening/attacks-30-members.jsonl`), kept this share of the test loss's improvement: `inflate` 0.956, `bounded-flip` 0.960, `flip` 0.963, `noise` 0.972,
+`empty` 0.974, `wide-spike` 0.983, `spike` 0.984 and `deflate` 0.991. `empty` and `deflate` both only withhold data, so their difference shows the noise. The other attacks had all three attackers limited. The full `quick` was not repeated.
+
+**Repeated data**, as [before](learning-figures-of-0.5.0.md#against-centralized-training-on-repeated-data) on pythia-14m but for 2,200 s (`research/results/repeated/`): from 4.3515 to 3.8761, against 3.8695 for centralized training on as many tokens, or 0.986.
+The baseline kept the earlier rate and batch size, without a new search. The small model was not available.

@@ -57,3 +57,17 @@ The test loss fell from 4.014 to 3.500 in 553 s. The largest update was 58,982 b
 bits per parameter. The first screening thresholds suspended 5 honest members, all small and slow.
 
 No GPU was available, so the CUDA branches of the simulator and of `sparsemerge-train` have not been run.
+
+## Where a run's time goes
+
+A profile of `quick` on loaded AMD EPYC cores: the workers took 67% of the CPU time, the agents 21%, at about 50 ms per member and round, and the servers 9%.
+A token takes 35 MFLOP, three quarters of them in the output layer, or 390 µs at the measured 90 GFLOP/s. A worker needed about 800 µs, and up to 1,200 when every core was busy.
+
+| Change | Saving |
+| --- | --- |
+| `--cache-directory` keeps the calibrated adapter | 1.5 core-minutes for pythia-14m on one thread, 15 or more on ten contended ones, and about 10 for distilgpt2 |
+| One coordinator and one aggregator | The servers' share was 5% afterwards, on `scale` |
+| Sweeps evaluate every 50 rounds, not 5 | Evaluations were 13% of a worker's time |
+
+**Without gain:** computing the output layer in chunks that fit the cache (378 µs per token against 347), and MKL's code paths for Intel processors.
+`scale` still takes about 4 core-hours and 26 GB, `long` 3, `wide` 2 and `tokens` 1.3.
