@@ -33,6 +33,8 @@ Each of these runs on all cores. The SHA-256 of a blob is serial. Checkpoints an
 - **The excerpt in the view** saves a round trip and a barrier. With 12 members, 1M parameters and three alternating runs, the first byte came after 0.98, 1.02 and 0.94 s before, and
   after 0.62, 0.64 and 0.65 s with it. It also removed the request whose delay showed a member that its replica lags. A view after a slow barrier therefore has no excerpt.
 - **The size in an offer** lets all ranges of a blob above 2 MiB start at once, a round trip sooner. It was not measured by itself.
+- **A delta of 16 MiB or more goes only to a majority** before its entry, so one follower has the leader's whole link. With 60 members and 400M parameters, one run each, the commit took 1.25, 1.43, 1.13 and 1.32 s before,
+  and 1.24, 0.91, 0.95, 1.73 and 0.91 s after. The median time from the close to the version stayed at 2.8 s, so the gain is not established.
 
 With 24 members and 40M parameters on a busy host, the leader took 0.2 to 0.28 s from the sums to the manifest and 0.21 to 0.27 s to commit it in most rounds, after a merge of 0.16 to 0.9 s.
 The median first byte came after 1.7 s. A run with 400M parameters starved on that host, so those figures are only calculated.

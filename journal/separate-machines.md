@@ -31,3 +31,25 @@ they logged that as an availability violation. The second run was stopped before
 falls silent at peak traffic, and do the final reports have a violation? One machine of 32 cores runs 400M parameters only with 60 members, and 4,000 members only with a tenth of the bytes.
 
 **Smallest cluster.** The goal's 30 servers, whose links the bytes fill for half of a round, and four generators.
+
+**Both still miss 10 s.** One run each. The hosts were oversubscribed: the stores were busy for 13 to 33% of the time and lost up to 50% as steal time, and one generator lost 66%.
+So the run does not show what dedicated machines do. Faults stopped the processes for 15 s, 3.5 s after a publication, and then restarted them.
+
+| | 400 x 400M | 4,000 x 40M |
+| --- | --- | --- |
+| Seconds between versions before the first fault | 15.3, 17.2, 12.0, 12.9, 11.1, 11.2, 11.8, 11.0; a change of the leader: 16.9, 28.7; 14.1 | 8.9 to 14.2, median 10.1 of 21 |
+| Median of the report, with the faults | 15.0 s | 10.8 s |
+| A store falls silent | 16.8 s | 13.1 s |
+| The leader | 15.0 s; its successor 15 s later: 23.9 s | 13.3 s |
+| A region | Only its nine stores, because a change of the leader defeated the script: 26.1 s | The leader's: 18.0 and 16.8 s |
+| From the close to the sums; to the manifest; its commit | 0.9 to 1.8 s; 1.8 to 2.7 s; 1.1 to 3.5 s | 0.6 to 2.8 s; 0.9 to 3.0 s; 0.7 to 3.1 s |
+| Violations in the four final reports | 0, 0, 0, 0 | 0, 0, 0 and 199 |
+
+The 199 come from the generator that lost 66% of its time, and those that were read are of the inclusion guarantee. Its starvation is the likely cause, but that is not proved.
+The reports now appear because the cleanup's revocations name no command count, and so no longer invalidate each other.
+
+- **A wrong guess** was that the stores' cores were the limit. Twice as many gained nothing at 400M. The coordinators' links are the next limit: they sent an estimated 460 to 800 MB a round, where the blobs need 30 to 160.
+- **Members left caches that were filling.** A fill took 0.6 and 1.2 s in the median, the cache ended its heartbeats meanwhile, and a member waits 1 s. There was about one retry per member and round.
+  A cache now keeps its heartbeats until it has the first chunk. That was fixed after the run, and its gain at this size is not measured.
+- **At 400M, all three unforced changes of the leader followed a keyframe** of 290 to 380 MB. Probably a late follower fetched it from the leader. Not tried: a longer delay before its proposal, and a limit on the members' share of a coordinator's link.
+- The first start failed on a build that had not been run locally, which cost four minutes of the cluster.

@@ -48,3 +48,25 @@ of the bytes, so its cost is per update and not per byte. [Separate machines](se
 
 `huge` with 9 stores had three versions checked, with 11 GB in a coordinator, 1.2 GB in a store and 39 GB in the generator. It was then killed, probably for the machine's memory, which also held all data. The generator
 now collects garbage at 25% growth; that was not measured. Scaling with twice the stores was not obtained: 12 stores of 25 Mbit/s saved 2.0 MB/s, and the run with 6 exceeded its time limit.
+
+## After the coordinators' share, batched slices and the removal of Reno
+
+| Reference on 7 machines, each on top of the one above | Between versions, s | From the close to the version, s | Not saved |
+| --- | --- | --- | --- |
+| Before | 7.4, 8.7, 8.8 | 1.8, 2.4, 2.5 | 11, 11, 18% |
+| [Coordinators beside a single store](stores.md#a-coordinator-beside-a-single-store), alternating with the row above | 6.4, 6.5, 6.2 | 2.0, 1.8, 2.2 | 15, 6, 7% |
+| [No fallback to Reno](lossy-links.md#bbr-on-a-saturated-link) | 5.8 | 1.2 | 7% |
+| Caches that keep their heartbeats, and the changes for [overload](overload.md) | 4.9, 5.5, 4.8 | 0.7, 0.9, 0.6 | 5, 6, 6% |
+
+The clue to Reno was a commit of exactly 0.70 s in round after round, which is eight round trips of slow start.
+
+| Other runs | Result |
+| --- | --- |
+| Loopback, `--server-cores 4`, 0.5.0 and this code alternately | 14.0, 14.3, 14.0 s against 4.1, 4.0, 4.0 s. CPU seconds per update **rose** from 0.074, 0.058, 0.057 to 0.120, 0.120, 0.118; 0.5.0 saved only 60% of those updates. The rest of the rise was not attributed |
+| `many` at a tenth, 27 stores, packets of 9,000 bytes | 5.8 s, and a merge of 0.2 to 0.3 s from round 3 on; it was 13.9 s and 6 to 8 s. The changes were not measured apart |
+| 60 x 400M, 6 stores, packets of 9,000 bytes | With Reno 10.0 s, without 8.4 s, and 7.5 s with the later changes; 4.0, 2.8 and 2.8 s from the close to the version |
+| `huge`, 9 stores, packets of 9,000 bytes, data on a disk | 24.2 s, 11.6 GB in the leader and 26 GB in the generator, no violation; several changes of the leader. The earlier run had kept its data in memory |
+| 400 x 10M with servers of 60 Mbit/s: 9 and 21 stores | 12.0 and 6.7 s; 7.5 and 13.5 MB/s |
+
+**Real agents gave no clean result.** With four, versions came every 5.8 s, but the final wait for their tasks restarted the simulated members, which then sent second updates: 46 violations of the generator's own making, since fixed.
+In two later runs with four and eight, versions came about every 6 s, but that wait had not ended after 100 and 55 s, and one logged a member that was not saved in rounds 7 to 18. It began with the restart, which interrupts downloads. The cause was not found.
