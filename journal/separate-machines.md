@@ -37,7 +37,7 @@ So the run does not show what dedicated machines do. Faults stopped the processe
 
 | | 400 x 400M | 4,000 x 40M |
 | --- | --- | --- |
-| Seconds between versions before the first fault | 15.3, 17.2, 12.0, 12.9, 11.1, 11.2, 11.8, 11.0; a change of the leader: 16.9, 28.7; 14.1 | 8.9 to 14.2, median 10.1 of 21 |
+| Seconds between versions before the first fault | 15.3, 17.2, 12.0, 12.9, 11.1, 11.2, 11.8, 11.0; a change of the leader: 16.9, 28.7; 14.1 | 8.9 to 14.2, median 10.4 of 21 |
 | Median of the report, with the faults | 15.0 s | 10.8 s |
 | A store falls silent | 16.8 s | 13.1 s |
 | The leader | 15.0 s; its successor 15 s later: 23.9 s | 13.3 s |
