@@ -1,9 +1,51 @@
 # Independent check of a record, for 0.6.0
 
-Models that wrote none of the checked code wrote member clients, the codecs and a checker from `docs/`. Each series records 16 such clients and two real agents,
-with 131,072 parameters on one busy machine. It begins on 0.5.0 and is upgraded under load. The checker is not in the repository.
+Models that wrote none of the checked code wrote member clients, the codecs and a checker from `docs/`. The checkers are not in the repository.
 
-## With stores, previews and caches
+## With concurrent runs
+
+A new client, trainer and checker were written from the manual alone; their author read the product's tests and parts of its source only afterwards.
+Each series has 13 such clients (one hostile, one late, one that is revoked) and two real agents, with 262,144 or 1,048,576 parameters, on six busy cores. It injects faults for 110 to 170 s.
+
+| Promise of the brief, the design or the manual | Check |
+| --- | --- |
+| A saved update is durable on a majority | At each client update's first receipt, a majority of the replicas' disks has the file, counting those erased since it was sent. `evidence` has every payload at the end |
+| It is merged into its round, once; a stale one never is; a receipt never changes | Receipts against the manifests. Some uploads go to two servers at once, and some are resent much later |
+| No client sees an older version after any has seen a newer one | All views in real-time order, against one chain of manifests |
+| A version is the weighted sum | Every version is recomputed bit for bit from the initial adapter and the signed updates. Checkpoints, the export and the agents' files must equal it |
+| A preview is its rounded version, and is never delivered as one | Its digest and error; sampled differences and keyframes from coordinators and caches are decoded |
+| A round closes at 60% or its deadline, which no failover shortens or restarts | The bounds on its duration that views and uploads give, with nine clients silent across a fault of the leader. No view is open after a `stale` |
+| Invalid updates are refused, logged and not merged | Eight kinds, against the manifests and the audit log |
+| A member's crash loses no residual | With `decay = 1`, every third start point gives the residual. It must equal the confirmed deltas less the saved updates, within 5e-6 |
+| Inclusion in any 10 rounds; at least four updates per version; a member sees only its own entry | Manifests and excerpts. The longest gap was 3 rounds in which the client was live |
+| A revoked member gets nothing | Its later requests to coordinators, stores and caches |
+| Concurrent runs are isolated | All of the above for each run, and two outsiders' requests for the experiment's routes and blobs |
+
+Coordinators, stores, aggregators and whole replicas were killed, rebooted, paused, cut off by proxies, and given old or empty disks, most right after a receipt. All servers were also killed at once.
+One minority was paused while another lost every disk. About half of the faults are kills of an agent.
+
+| Commit | Replicas and stores of each | Runs | Faults | Versions | Merged updates |
+| --- | --- | --- | --- | --- | --- |
+| 380eaa2c | 3, 2 | 1 | 58 | 162 | 1,443 |
+| 60e87acd | 5, 1 | 2 | 43 | 178 | 1,357 |
+| e044bdf8 | 3, 2 | 2 | 48 | 140 | 1,061 |
+| 68b72816; from here on the agents are in both runs | 3, 1 | 2 | 45 | 115 | 955 |
+| 0f7eefd4 | 5, 1 | 2 | 44 | 176 | 1,477 |
+| f8a8aee5 | 3, 0 | 2 | 49 | 287 | 2,432 |
+| f8a8aee5 | 3, 2 | 2 | 39 | 129 | 1,080 |
+| 5e2805c9 | 3, 2 | 2 | 41 | 245 | 2,057 |
+
+No series had a violation. The checker detects each of 17 errors planted in a record; none was planted in the product.
+
+**Wrong guess:** that a lower `compression` gives updates above the stores' chunk of 128 KiB. The entry limit and the norm bound kept the largest at 118 KB.
+
+**Not covered:** such updates, resumed uploads, power losses, clock steps, upgrades, restores, key rotations, changes of the servers, results and votes, screening, private runs, lost member disks, balance and bounded memory.
+
+## The earlier series
+
+Each records 16 clients and two real agents, with 131,072 parameters on one busy machine. It begins on 0.5.0 and is upgraded under load.
+
+### With stores, previews and caches
 
 The earlier client and checker first ran unchanged: 178 versions under 43 faults had no violation, so a client of 0.5.0 still works.
 Twelve of the clients then also used stores, resumed and stalled uploads, standby, previews and caches. Their author had read the store's source in search of faults, and took the rule for resumed uploads from a draft of the protocol's page.
@@ -40,7 +82,7 @@ a receipt after one copy (seen in only one receipt, because the other copies are
 Three reports were errors of the check: the standby of an absent member in round 1, refusals beyond eight per round, which are counted without their run,
 and a count of files during the harness's shutdown. Two honest clients missed 10 and 11 rounds in a row, while their uploads failed on paused or lost servers, so that they saw few of those rounds.
 
-## Before the stores
+### Before the stores
 
 Eight series with 735 faults, 325 key epochs, 30 revoked or replaced coordinators and 13 restores recorded 2,305 versions with 24,653 updates, without a violation.
 Of 81 runs with true, false, missing and minority reports, each had the expected result or none. That record missed one fault, because all of its members were there from version 0:

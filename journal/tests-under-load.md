@@ -17,6 +17,22 @@ work also used. One failure was the system's; see the returning member in [reser
 
 Screening also follows a publication asynchronously, so the tests that depend on its round wait for it. That race was found by reading.
 
+## With previews and selected uploaders
+
+Three runs of CI each failed on another test. The cluster tests then ran for 100 minutes on six cores at a load average of 70 to 200, some under the race detector, and some while
+their processes were paused at random for 50 to 500 ms. The pauses found one race in seven runs, at little CPU time.
+
+| The test assumed that | What the system correctly did | The test now |
+| --- | --- | --- |
+| its fast member uploads within a timeout of 0.22 s | called the slow member as a substitute | uses `planned_clock`, whose timeout is 90% of the deadline |
+| the next round is open once an update is saved | opened it after the member had rejoined, with a larger roster | waits for that round's task |
+| an agent sends with its delta | kept it on standby, and recorded the selection separately | counts only resolutions |
+| a returning agent gets a task in the open round | saved it from its residual, which gives no task | runs further rounds in that case |
+| no blob transfer is interrupted | disconnected a peer that was descheduled for 2 s, and repeated its transfers | counts only transfers that did not fail; the total must still be exact |
+
+Three tests timed out under the race detector at a load of about 140, and were not changed. `TestConcurrentSubmitsReachEveryReplicaOnce` with five voters did so twice: each stall of a stream cancels that
+peer's transfers, so starved replicas can make no progress. Alone it takes 9 s. `TestUnresolvedOutboxIsNotReplacedInALaterRound` needed 104 s for about 1 s of CPU time, and one agent of the crash test missed every deadline of 2 s.
+
 ## What remains
 
 Timeouts of 1 to 4 minutes and round deadlines were not widened. They still expire when a cluster is starved until it has no
