@@ -59,6 +59,13 @@ def test_glyphs_that_may_be_table_cells_stay_separate_and_are_reported(text, gap
     assert (extraction.text, list(extraction.omissions)) == (f"The rent\n{' '.join(text)}", ["possibly garbled"])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="so few gaps are read as spaces, without a report")
+@pytest.mark.parametrize("text", ["NO", "NOT"])
+def test_short_spaced_word_is_joined_or_reported(text):
+    extraction = extract_pdf_text(create_pdf(draw_lines("The rent", top=753) + draw_spaced_glyphs(text, 5)))
+    assert extraction.text == f"The rent\n{text}" or list(extraction.omissions) == ["possibly garbled"]
+
+
 def test_table_row_with_wide_cells_is_not_reported():
     extraction = extract_pdf_text(create_pdf(draw_lines("The rent", top=753) + draw_spaced_glyphs("ABCDE", 30)))
     assert (extraction.text, extraction.omissions) == ("The rent\nA B C D E", {})
