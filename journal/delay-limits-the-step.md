@@ -127,8 +127,9 @@ Seed 1, one duration each, which was chosen beforehand from the first model's va
 | `quick` | 1,225 s; 3.00 | 192 | 3.7291; 3.7267 | 3.6760; 3.6734 | 2.9 |
 | `scale` | 1,664 s; 3.32 | 266 | 3.6394; 3.6306 | 3.5895; 3.5845 | 3.0 |
 | `tokens` | 831 s; 2.69 | 125 | 3.6567; 3.6455 | 3.5951; 3.5911 | 2.4 |
+| `long` | 11,503 s; 2.40 | 1,967 | 3.5708; 3.5767 | 3.5253; 3.5181 | 2.5 |
 
-The first model was too optimistic by about 0.015 on `scale` and `tokens`, so both durations were too short.
+The geometric mean of the estimates is 2.8, also from the test losses, where `long` gets 2.2. The first model was too optimistic by about 0.015 on `scale` and `tokens`, so both durations were too short.
 
 **Attacks** on `quick` with 3 hostile members of 30, for 400 s (`research/results/screening/attacks-30-members.jsonl`), kept this share of the test loss's improvement: `inflate` 0.956, `bounded-flip` 0.960, `flip` 0.963, `noise` 0.972,
 `empty` 0.974, `wide-spike` 0.983, `spike` 0.984 and `deflate` 0.991. `empty` and `deflate` both only withhold data, so their difference shows the noise. The other attacks had all three attackers limited. The full `quick` was not repeated.
