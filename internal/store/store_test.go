@@ -220,6 +220,8 @@ func TestCopyIsRepeatedAfterItsReplyWasLost(t *testing.T) {
 	c := startCluster(t, 1, 2, 3)
 	c.stores[2].server.Close()
 	c.stores[1].losesNextReply.Store(true)
+	start := time.Now()
 	payload, _ := c.saveUpdate(1, 0)
 	require.Equal(t, []string{"aggregator-0", "aggregator-1"}, payload.Stores)
+	require.Less(t, time.Since(start), 20*time.Second)
 }

@@ -53,17 +53,10 @@ def test_joined_letters_that_may_be_narrow_table_cells_are_reported():
     assert list(extraction.omissions) == ["possibly garbled"]
 
 
-@pytest.mark.parametrize(("text", "gap_points"), [("12345", 5), ("SMTWTFS", 10)])
+@pytest.mark.parametrize(("text", "gap_points"), [("12345", 5), ("SMTWTFS", 10), ("NO", 5), ("NOT", 5)])
 def test_glyphs_that_may_be_table_cells_stay_separate_and_are_reported(text, gap_points):
     extraction = extract_pdf_text(create_pdf(draw_lines("The rent", top=753) + draw_spaced_glyphs(text, gap_points)))
     assert (extraction.text, list(extraction.omissions)) == (f"The rent\n{' '.join(text)}", ["possibly garbled"])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="so few gaps are read as spaces, without a report")
-@pytest.mark.parametrize("text", ["NO", "NOT"])
-def test_short_spaced_word_is_joined_or_reported(text):
-    extraction = extract_pdf_text(create_pdf(draw_lines("The rent", top=753) + draw_spaced_glyphs(text, 5)))
-    assert extraction.text == f"The rent\n{text}" or list(extraction.omissions) == ["possibly garbled"]
 
 
 def test_table_row_with_wide_cells_is_not_reported():

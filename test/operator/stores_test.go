@@ -117,12 +117,15 @@ func TestStoresAreAddedAndRemovedWithoutLosingAPayload(t *testing.T) {
 	require.NoError(t, c.cluster.ReloadDefinition())
 	clustertest.StartNodes(t, c.cluster)
 	require.Empty(t, listPayloadFiles(c.cluster.Coordinators...))
+	movedCount := 0
 	for roundCount, removed := range c.cluster.ListStores() {
+		movedCount += len(listPayloadFiles(removed))
 		c.runCommand("cluster", "remove-aggregator", fmt.Sprint(removed.ID))
 		c.eraseNode(removed)
 		c.trainRound(firms...)
 		c.requireEvidence(fmt.Sprint("evidence-", removed.ID), min(roundCount+2, int(protocol.GetDefaultRunSettings().PayloadRetention)))
 	}
+	require.Positive(t, movedCount, "expected the removed stores to have held payloads")
 	c.waitUntil(func(t *assert.CollectT) { require.Len(t, c.getReport().Stores, 1) })
 }
 

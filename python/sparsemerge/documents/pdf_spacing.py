@@ -45,16 +45,24 @@ def measure_character_spacing(text: PageText) -> CharacterSpacing:
     result = CharacterSpacing(numpy.zeros(len(text.text)), _find_inner_line_breaks(text), set())
     runs = [run for glyphs in _list_spaced_glyphs(text) if (run := _measure_run(text, glyphs))]
     spacings = {round(run.spacing, 3) for run in runs if run.letter_gap_count >= MINIMUM_GAP_COUNT}
+    # A producer that draws its spaces would also have drawn them between single letters.
+    has_drawn_spaces = bool(runs) and _select_drawn_characters(text, (text.codes == ord(" ")).nonzero()[0]).any()
     for run in runs:
+        is_suspicious = len(run.gaps) > 2 or (has_drawn_spaces and run.spacing < MINIMUM_CELL_GAP)
         is_word = run.letter_gap_count and any(abs(run.spacing - item) < SPACING_TOLERANCE for item in spacings)
         for first, second in run.gaps:
             if is_joined := is_word and run.spacing < MINIMUM_CELL_GAP:
                 result.widths[first : second + 1] = run.spacing * run.font_size
                 result.inner_spaces.update(range(first + 1, second))
-            is_ambiguous = run.spacing > MINIMUM_REPORTED_SPACING if is_joined else len(run.gaps) > 2
+            is_ambiguous = run.spacing > MINIMUM_REPORTED_SPACING if is_joined else is_suspicious
             if is_ambiguous and (text.text[first] + text.text[second]).isalnum():
                 result.ambiguous_spaces.update(range(first + 1, second))
     return result
+
+
+def _select_drawn_characters(text: PageText, indices: ndarray) -> ndarray:
+    """Returns, for each of `indices`, whether the page has that character and PDFium has not generated it."""
+    return numpy.array(call_for_each(raw.FPDFText_IsGenerated, *text.create_arguments(indices))) == 0
 
 
 def _compute_gaps(text: PageText, first_indices: ndarray, second_indices: ndarray) -> ndarray:
@@ -85,7 +93,7 @@ def _list_spaced_glyphs(text: PageText) -> Iterator[slice]:
 def _measure_run(text: PageText, glyphs: slice) -> _Run | None:
     """Most gaps of a run are inside its words, so their median is the spacing. A drawn space always ends a word."""
     firsts, seconds = text.glyph_indices[glyphs][:-1], text.glyph_indices[glyphs][1:]
-    is_drawn = numpy.array(call_for_each(raw.FPDFText_IsGenerated, *text.create_arguments(seconds - 1))) == 0
+    is_drawn = _select_drawn_characters(text, seconds - 1)
     firsts, seconds = (indices[(seconds == firsts + 1) | ~is_drawn] for indices in (firsts, seconds))
     if not len(firsts) or not (font_size := float(numpy.median(text.font_metrics[1][glyphs]))) > 0:
         return None
