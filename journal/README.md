@@ -69,6 +69,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [The privacy unit](privacy-unit.md)
 - [Quarantine instead of rules that guess](quarantine.md)
 - [Redaction, pseudonyms and the memorization test](redaction.md)
+- [Tables, containers and S3](tables-and-containers.md)
 - [Storing every passage](whole-corpus.md)
 
 ## The trainer and the agent
@@ -80,6 +81,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [Catching up from the newest version](catch-up.md)
 - [Discarding what was learned from withdrawn contracts](discarding-the-residual.md)
 - [The code against what it relies on](library-contracts.md)
+- [One member directory in several runs](member-experiments.md)
 - [Bounding the member directory](member-ledger.md)
 - [The member's side of scheduled rounds](member-schedule.md)
 - [A trainer stalled after its agent's socket was deleted](missing-agent-socket.md)
@@ -120,6 +122,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [A restore that cannot roll versions back](backup-and-restore.md)
 - [Blob transfer and the write path](blob-write-path.md)
 - [The codec in Go alone](codec-in-go.md)
+- [Concurrent runs](concurrent-runs.md)
 - [Speed of the coordinator](coordinator-speed.md)
 - [Delta encoding](delta-encoding.md)
 - [Downloads from the aggregators](download-caches.md)
@@ -128,6 +131,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [TLS handshakes against Raft's heartbeats](handshake-limit.md)
 - [Certificates, roles and renewal](identity.md)
 - [Replacing the signing key](key-epochs.md)
+- [One address for the members](load-balancer.md)
 - [Supervising real processes](local-cluster.md)
 - [Lossy and saturated links](lossy-links.md)
 - [The round in which a server is lost](lost-server-rounds.md)
