@@ -56,7 +56,8 @@ With every link at a third of the traffic (60 members, 4M parameters), the first
 1. Merge sessions were late one after the other, so the leader read every slice itself. Its Raft streams stalled, and each new leader started again. Now at most a third of the sessions are replaced for being slow,
    the timeouts follow the other sessions' ended silences, and the screening waits a minute before it moves to the leader.
 2. Every round called all substitutes, because a member's reported lead time is a median of five uploads and takes five rounds to follow. The timeout now [follows the quorum's arrival](selected-uploaders.md#a-late-quorum).
-3. The leader has the most to send, so it looked slow and transferred its role. The successor's extra timeout now counts as part of its link's time. That was tested only in the simulation.
+3. The leader has the most to send, so it looked slow and transferred its role. The successor's extra timeout now counts as part of its link's time.
+   With `--stores 1` and the workload of the last table, mean rounds were 20.0, 22.7 and 21.1 s before, and 16.6, 14.6 and 22.5 s after; each run had only one or two such rounds.
 
 The first two with the election timeout, not measured apart: `--fault-kinds overload` with 100 members, 10M parameters, `--stores 2` and healthy rounds of 3 s, three alternating runs on 32 shared cores, both with the fallback to Reno.
 
@@ -73,7 +74,7 @@ the stores' ingress, the leader's for the sums, its egress for the delta, and th
 | `--stores 2` | 14.5, 12.9, 12.4 | 13.9, 13.9, 14.2 | 6.7 |
 | `--stores 1`, whose coordinators store payloads | 19.8, 19.9, 19.7 | 18.5, 16.9, 15.2 | 9.3 |
 
-So a limit on the concurrent uploads was not built: it could gain little with two stores per replica. With links of 3 Mbit/s, whose queue of 64 KiB makes a handshake take over a second, the cluster still
+The last build took 12.0, 12.3 and 12.8 s with `--stores 2`, and 15.0, 14.0 and 14.3 s with rounds planned at 11 s. So a limit on the concurrent uploads was not built: it could gain little with two stores per replica. With links of 3 Mbit/s, whose queue of 64 KiB makes a handshake take over a second, the cluster still
 loses its leader repeatedly, and rounds take 36 s or more in place of 12.
 
 ## Space for the log, and leases

@@ -37,7 +37,7 @@ a run of 30 members kept 84% of its rate of rounds.
 
 A leader whose own work saturates its link looks slow too. With 30 servers of 100 Mbit/s and no fault, the leader changed twice in five rounds, probably for that reason.
 
-A transfer ended before the next probe of the quorum, so the new leader's tasks started up to 0.5 s late; the change of the leader now wakes them. A lower tolerance would save up to a second more,
+A transfer ended before the next probe of the quorum, so the new leader's tasks started up to 0.5 s late; the change of the leader now wakes them. With 100 members, 10M parameters and rounds of 3 s, a leader's slow link still gives 1.9, 3.3 and 3.0, and its slow CPU 1.4 in all three runs. A lower tolerance would save up to a second more,
 but was not tried, because a busy machine would then change its leader more often.
 
 **A slow store** kept its uploads while it answered the leader. It now loses them, and its copies and downloads, while the merge pool gives it no partitions: 15 s from its second late merge, doubling up to 4 minutes.
