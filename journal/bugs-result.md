@@ -602,3 +602,14 @@ as clearly worse.
 **Fix.** The upgrade [derives each member's baseline](result-votes.md), from which its tolerance follows.
 
 **Test.** `TestUpgradeKeepsTheBestVersionAndTheDamage`.
+
+## The best version moved after the voters had asked for it
+
+**How it showed.** A run whose only member had evaluated the last and the best version ended undecided after 48 s, in one run of a test.
+
+**Cause.** The exact score of the best version, 8, replaced that of its preview and was slightly higher than the preview's of version 12. The leader then made 12 the best.
+The member had already been told that it lacked no candidate, and waited for the result without the exact score of 12. Any voter's late report could do that to all the others.
+
+**Fix.** Once a voter has reported the exact last version, previews nominate no other version. Asking for candidates again during the wait would have needed a change of the trainer's protocol, and another download for each move.
+
+**Test.** `TestReferenceOfTheResultStaysAfterAVoterHasAskedForIt`.

@@ -9,7 +9,7 @@ from sparsemerge.training import contract_training
 
 def test_point_count_has_a_limit_for_any_number_of_rounds(tmp_path, monkeypatch):
     monkeypatch.setattr(contract_training, "DENSE_CURVE_LENGTH", 64)
-    curves = contract_training._Curves(SimpleNamespace(directory=tmp_path, losses={}), "run")
+    curves = contract_training._Curves(SimpleNamespace(run_directory=tmp_path, losses={}), "run")
     for round_number in range(1, 20_000):
         curves.add_round(round_number, loss=1)
     curves.close()

@@ -17,7 +17,7 @@ def test_resume_stays_with_the_earlier_run(tmp_path: Path, monkeypatch: pytest.M
     (tmp_path / "adapter").mkdir()
     for directory in (tmp_path, tmp_path / "adapter"):
         (directory / "training.json").write_text(json.dumps({"run_id": "first", "format_version": 1}))
-    connection, later_run = Mock(client=Mock(member_directory=tmp_path)), Run("later", "")
+    connection, later_run = Mock(client=Mock(run_directory=tmp_path)), Run("later", "")
     for _ in range(2):
         assert run_selection.RunSelection(connection, False, resumes).join_run(later_run) != resumes
     (tmp_path / "joined-run.json").unlink()

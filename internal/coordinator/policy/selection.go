@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"slices"
+
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
@@ -12,6 +14,10 @@ func PlanSelection(run *round.Run) *round.RecordSelection {
 	candidates, lastVersion := []uint32{evaluation.StartVersion}, run.GetVersion()
 	for version := evaluation.FirstOpenVersion; version <= lastVersion; version++ {
 		candidates = append(candidates, version)
+	}
+	// A voter asks for the best version once it has reported the last one. It would lack the exact score of a later nominee.
+	if run.Ending == protocol.RunFinished && reports.HasExactScore(lastVersion) {
+		candidates = slices.DeleteFunc(candidates, reports.HasPreviewScore)
 	}
 	if version, isSelected := reports.SelectBestVersion(candidates); isSelected {
 		selection.BestVersion, reports.BestVersion = &version, version

@@ -322,3 +322,25 @@ func TestRestoreKeepsARecordedResultAndComputesNoOther(t *testing.T) {
 		require.Equal(t, map[bool]uint32{true: 3, false: 2}[isRecorded], e.run.GetResult().Version)
 	}
 }
+
+// A member asks for its candidates once, after its report on the last version, and then waits for the result.
+func TestReferenceOfTheResultStaysAfterAVoterHasAskedForIt(t *testing.T) {
+	e := newEvaluatedRun(t, 1)
+	e.reportLoss(1, 0, 3, 3)
+	for index, loss := range []float64{2.8, 2.801} {
+		e.publishVersion(false)
+		evaluation := protocol.Evaluation{Version: uint32(index + 1), Loss: loss, BaseLoss: 3, IsPreview: true}
+		e.state.ApplyCommand(&round.Command{Evaluate: &round.Evaluate{Member: 1, Evaluation: evaluation}})
+		e.recordSelection()
+	}
+	e.publishVersion(false)
+	e.stopRun()
+	e.reportLoss(1, 3, 2.803, 3)
+	e.recordSelection()
+	candidate, isMissing := e.run.GetComparison().FindMissingVersion(1, new(uint32(3)))
+	require.True(t, isMissing)
+	require.EqualValues(t, 1, candidate)
+	e.reportLoss(1, candidate, 2.802, 3) // The exact version is slightly worse than the next preview.
+	e.recordSelection()
+	e.requireResult(3, false)
+}

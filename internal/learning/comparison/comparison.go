@@ -88,6 +88,16 @@ func (c Comparison) HasPreviewScore(version uint32) bool {
 	return false
 }
 
+// HasExactScore reports whether a voter has evaluated version itself.
+func (c Comparison) HasExactScore(version uint32) bool {
+	for _, report := range c.Reports {
+		if score, isFound := report.Scores[version]; isFound && !score.IsPreview {
+			return true
+		}
+	}
+	return false
+}
+
 func getZeroTolerance(Report, uint32) float64 { return 0 }
 
 func getResultTolerance(report Report, reference uint32) float64 {
