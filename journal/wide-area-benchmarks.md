@@ -70,3 +70,21 @@ The clue to Reno was a commit of exactly 0.70 s in round after round, which is e
 
 **Real agents gave no clean result.** With four, versions came every 5.8 s, but the final wait for their tasks restarted the simulated members, which then sent second updates: 46 violations of the generator's own making, since fixed.
 In two later runs with four and eight, versions came about every 6 s, but that wait had not ended after 100 and 55 s, and one logged a member that was not saved in rounds 7 to 18. It began with the restart, which interrupts downloads. The cause was not found.
+
+## Real agents on the slowest link
+
+The reference with `--agents 4`, each at 5 Mbit/s and 150 ms, on a quiet machine with 32 vCPUs. The variant, which ran alternately, removed the agents' link limit for the final wait.
+
+| Three runs each | Between versions, s | Violations | Versions checked after version 7 | Agents' updates saved |
+| --- | --- | --- | --- | --- |
+| Unchanged | 5.9, 6.4, 6.2 | 0 | 2, 2, 3 | **0 of 85** |
+| No link limit in the final wait | 5.9, 5.9, 5.8 | 0 | 2, 2, 2 | 7 of 87, all after round 7 |
+
+Neither the long wait nor the inclusion violation recurred, so their cause is unproven. The variant shortened nothing measurably, and was dropped. The agents' logs show:
+
+- It is no catch-up: they downloaded each version's preview of 1.4 MB. That took 2.5 to 10 s from version 2 on, where the link needs 2.2 s.
+- Each submitted a delta in only 2 to 5 rounds, and one in none between rounds 1 and 10. The final wait needs a task of every agent, so such a gap probably explains the long waits.
+- **Every update at 5 Mbit/s returned to the residual.** The agents warned that their updates arrive too late, and advised a `slowest_link_mbit` of 0.9 to 3.2, where the run had 5.
+
+The checker applies inclusion only to simulated members, so zero violations say nothing about the agents, and the simulated members' results at 5 Mbit/s are not confirmed for real ones.
+Not determined: whether the agent or the benchmark's synthetic trainer is late, whether a longer run recovers, and whether an earlier commit saved them. No test covers this yet.
