@@ -4,12 +4,9 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
-	"time"
 
 	"sparsemerge/internal/platform/tcp"
 )
-
-const dialTimeout = 30 * time.Second
 
 // link limits and counts the traffic of all connections to the cluster.
 type link struct {
@@ -18,7 +15,7 @@ type link struct {
 }
 
 func (l *link) dialCounted(ctx context.Context, network, address string) (net.Conn, error) {
-	connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+	connection, err := tcp.Dial(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
