@@ -88,3 +88,14 @@ Neither the long wait nor the inclusion violation recurred, so their cause is un
 
 The checker applies inclusion only to simulated members, so zero violations say nothing about the agents, and the simulated members' results at 5 Mbit/s are not confirmed for real ones.
 Not determined: whether the agent or the benchmark's synthetic trainer is late, whether a longer run recovers, and whether an earlier commit saved them. No test covers this yet.
+
+**The agent's socket options were a fault, but not the cause.** The agent dialled without package `tcp`, so unlike the simulated members it had the system's congestion control. That is fixed.
+The benchmark's machine has BBR as its default, so it cannot show the gain. Three alternating runs with `--rounds 14`:
+
+| | Between versions, s | Agents' updates saved |
+| --- | --- | --- |
+| Before | 5.5, 5.8, and one run stopped after 150 s in its final checks | 6 of 53, 9 of 58, 7 of 51 |
+| With the options | 6.2, 5.7, 5.8 | 5 of 49, 3 of 53, 7 of 52 |
+
+The pipelined agents were first saved in rounds 10 to 15, and then in up to every second round; the blocking ones at most once. A preview took them 2.3 to 8 s, mostly 3, and late rounds lasted 4 to 6 s.
+An upload of 1.6 MB needs at least 2.6 s more. Their first updates had nearly the full size, because `PlanByteLimit` follows a median of five uploads. The round's length probably leaves no slack for the protocol's overhead and the round trips, but that is not isolated.
