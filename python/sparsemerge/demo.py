@@ -112,7 +112,7 @@ def run_demo() -> None:
         f"Held-out loss after:   {report['final_loss']:.3f} ({exported_loss:.3f} with PeftModel.from_pretrained)\n"
         f"Largest update:        {report['upload_bytes_max']:,} bytes, against {4 * report['parameter_count']:,} "
         f"for dense float32 ({report['upload_compression']:.0f}x smaller)\n"
-        f"Download per round:    {report['download_bytes_median']:,.0f} bytes, lossless\n"
+        f"Download per round:    {report['download_bytes_median']:,.0f} bytes, as a preview\n"
         f"Loss plot:             {arguments.output / 'loss.png'}\n"
         f"PEFT adapter:          {run_directory / 'adapter'}"
     )
