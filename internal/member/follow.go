@@ -52,6 +52,9 @@ func (a *runAgent) publishView(view client.View, earlierMark *protocol.StateMark
 	if previous == nil || previous.RunState != view.RunState || previous.Member.State != view.Member.State {
 		a.store.logger.Info("connected", "member", view.Member.Name, "member_state", view.Member.State, "run_state", view.RunState)
 	}
+	if view.RoundOpen && (previous == nil || previous.Tag != view.Tag) {
+		a.store.logger.Info("round open", "round", view.Version+1, "standby", view.Member.IsStandby, "target_seconds", view.TargetSeconds, "timeout_count", view.Member.TimeoutCount)
+	}
 	a.store.changes.NotifySubscribers()
 	revocations, isChanged := a.storedRevocations.ComputeUnion(view.Revocations)
 	if len(view.Coordinators) > 0 && !slices.Equal(slices.Sorted(slices.Values(view.Coordinators)), slices.Sorted(slices.Values(a.cluster.GetCoordinators()))) {

@@ -249,6 +249,7 @@ func (t *taskIssuer) issueTask(previousID string, mode TrainerMode) (*Task, erro
 	task.ChangeAnneal = view.Round.Plan.ChangeAnneal
 	task.RosterCount = view.Round.RosterCount
 	task.OverlapSeconds = schedule.GetOverlapLimit(view.Round).Seconds()
+	t.store.logger.Info("task issued", "round", task.Round, "version", run.Version.Number, "training_seconds", task.TrainingSeconds)
 	return task, nil
 }
 

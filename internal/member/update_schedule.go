@@ -101,6 +101,7 @@ func (u *updateScheduler) fillOutbox(view *timedView) error {
 	if err := u.guard.applyRestrictions(); err != nil {
 		return err
 	}
+	startTime := time.Now()
 	residual, err := u.residuals.recoverResidual()
 	next := *u.store.getState()
 	if err != nil || next.Run.Residual == nil {
@@ -110,6 +111,7 @@ func (u *updateScheduler) fillOutbox(view *timedView) error {
 		return err
 	}
 	update := next.Run.Update
+	u.store.logger.Info("update selected", "round", update.Round, "seconds", time.Since(startTime).Seconds())
 	return u.store.commitState("selected", next,
 		LedgerRecord{Event: EventSelected, Run: next.Run.ID, Round: update.Round, Update: update.Digest, LevelValue: update.LevelValue})
 }

@@ -88,6 +88,8 @@ func (u *uploader) uploadOutbox(ctx context.Context, view *timedView) error {
 		return err
 	})
 	result, err := u.cluster.SubmitTimedUpdate(gatedContext, view.Run, update.Content)
+	u.store.logger.Info("upload ended", "round", update.Round, "bytes", len(update.Content), "outcome", result.Receipt.Outcome,
+		"seconds", time.Since(startTime).Seconds(), "transfer_seconds", result.TransferTime.Seconds())
 	if cause := context.Cause(uploadContext); err != nil && errors.Is(cause, errReleaseNotStored) {
 		return cause
 	}

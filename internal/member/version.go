@@ -48,10 +48,10 @@ func (d *downloader) takeStep(ctx context.Context, source model.PreviewSource, v
 	if next.IsPreview {
 		message = "preview verified"
 	}
-	d.store.logger.Info(message, "version", next.Number, "bytes", receivedBytes, "seconds", time.Since(startTime).Seconds())
 	if change == nil {
 		transferTime = time.Since(startTime)
 	}
+	d.store.logger.Info(message, "version", next.Number, "bytes", receivedBytes, "seconds", time.Since(startTime).Seconds(), "transfer_seconds", transferTime.Seconds())
 	d.recordDownload(receivedBytes, transferTime)
 	return nil
 }
