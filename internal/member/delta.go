@@ -166,7 +166,8 @@ func (d *deltaReceiver) acceptDelta(request DeltaRequest) error {
 		return err
 	}
 	next := *d.store.getState()
-	next.Run.DataWeight, d.residuals.stepSeconds = request.DataWeight, request.StepSeconds
+	next.Run.DataWeight = request.DataWeight
+	d.planner.SetStepSeconds(request.StepSeconds)
 	next.Run.AcceptedDelta = &deltaIdentity{Round: request.Round, StepCount: request.StepCount, Scale: request.Scale, Checksum: checksum}
 	next.Run.TokenCount += request.TokenCount
 	next.advanceMark(protocol.StateMark{PrivacySequence: privacySequence})

@@ -373,7 +373,7 @@ func (m *testMember) checkConservation() {
 		expected.AddDelta(m.getManifest(round).Plan, generateValues(m.cluster.parameterCount, m.deltaSeeds[round]))
 	}
 	subtractUpdatesThrough(max(version, savedRound))
-	require.NoError(m.t, expected.CompareResidual(snapshot.Residual))
+	require.NoError(m.t, expected.CompareResidual(snapshot.Residual, nil))
 }
 
 func (m *testMember) readUpdate(saved protocol.SavedUpdate) (protocol.UpdateHeader, codec.Entries) {

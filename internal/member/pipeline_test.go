@@ -94,7 +94,7 @@ func (m *testMember) checkInt8Conservation(roundCount uint32) (overlapCount int)
 		_, isSaved := m.getManifest(round + 1).FindUpdate(m.id)
 		require.Equal(m.t, isSaved, savedRounds[round+1])
 	}
-	require.NoError(m.t, expected.CompareResidual(ledger.Residual))
+	require.NoError(m.t, expected.CompareResidual(ledger.Residual, nil))
 	return overlapCount
 }
 

@@ -88,8 +88,6 @@ type residualStore struct {
 	losses  *lossDetector
 	planner *schedule.Planner
 	key     ed25519.PrivateKey
-	// stepSeconds is the trainer's last report.
-	stepSeconds float32
 }
 
 // storeResidual writes the successor of run.Residual, which is values after change. The caller commits the result.

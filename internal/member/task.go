@@ -156,7 +156,7 @@ func (t *taskIssuer) describeTask(view *timedView, current *state, mode TrainerM
 			return nil
 		}
 		task.ID, task.State, task.Round = formatTaskID(run.ID, view.Round.Round, task.Sequence), TaskTrain, view.Round.Round
-		if task.IsStandby = view.Member.IsStandby && run.Residual != nil; run.Version.Number+schedule.MaximumVersionLag < view.Version {
+		if task.IsStandby = view.Member.IsStandby && run.Residual != nil && !t.isDeltaForNextRound(run, view, mode); run.Version.Number+schedule.MaximumVersionLag < view.Version {
 			task.Version = run.Version.Number
 		}
 		if floor := t.versionFloor.Load(); floor != nil && floor.run == run.ID {
@@ -166,6 +166,11 @@ func (t *taskIssuer) describeTask(view *timedView, current *state, mode TrainerM
 		}
 	}
 	return task
+}
+
+// isDeltaForNextRound reports whether the update of the view's round, if it needs one, is taken before a delta can arrive.
+func (t *taskIssuer) isDeltaForNextRound(run *runState, view *timedView, mode TrainerMode) bool {
+	return mode == ModePipelined && (view.Member.IsStandby || run.isDeltaUnsent()) && t.planner.IsUploadFirst(view.View)
 }
 
 type runVersion struct {
@@ -241,6 +246,9 @@ func (t *taskIssuer) issueTask(previousID string, mode TrainerMode) (*Task, erro
 	t.versionFloor.Store(&runVersion{task.Run, task.Version})
 	task.ResultPath = t.store.getPath(run, kindDelta, task.Sequence)
 	trainingTime := t.planner.PlanTraining(view.View, time.Since(view.receiveTime))
+	if t.isDeltaForNextRound(&t.store.getState().Run, view, mode) {
+		trainingTime = t.planner.PlanNextDelta(view.View, time.Since(view.receiveTime))
+	}
 	t.trainingEnd.Store(new(time.Now().Add(trainingTime)))
 	task.TrainingSeconds, task.LocalSteps, task.LearningRate = trainingTime.Seconds(), view.Round.LocalSteps, view.Round.Plan.LearningRate
 	task.LocalDivergence, task.RoundChange = view.Round.Plan.LocalDivergence, view.Round.Plan.RoundChange

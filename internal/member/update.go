@@ -88,7 +88,7 @@ func (r *residualStore) createUpdate(run *runState, residual []float32, request 
 	}
 	header.Magnitude, header.Norm = built.EstimateFullStatistics(descriptor.Plan, cmp.Or(run.DataWeight, 1))
 	if descriptor.RoundSeconds > 0 {
-		header.StepSeconds = r.stepSeconds
+		header.StepSeconds = r.planner.GetStepSeconds()
 	}
 	content, err := protocol.SignUpdate(r.key, header, built.Payload)
 	return outbox.Update{

@@ -60,7 +60,7 @@ func (u *updateScheduler) isUpdateUseful(current *state, view *timedView) bool {
 	if mode == ModePipelined {
 		return run.isDeltaUnsent() || missedCount > 0 || u.isUpdateExpected(run, view)
 	}
-	return mode == ModeBlocking && missedCount >= blockingMissLimit
+	return mode == ModeBlocking && (missedCount >= blockingMissLimit || (run.isDeltaUnsent() && run.Version.Number < view.Version && u.planner.IsUploadFirst(view.View)))
 }
 
 // isUpdateExpected reports whether a pipelined round counts on the member although its trainer may submit no delta for it.
@@ -72,7 +72,7 @@ func (u *updateScheduler) isUpdateExpected(run *runState, view *timedView) bool 
 	hadStandbyTask := task.IsStandby && task.Descriptor.Round == round.Round
 	hasSlowLink := task.LocalVersion > 0 && task.LocalVersion+schedule.MaximumVersionLag < task.Descriptor.BaseVersion
 	hasRecentDelta := run.AcceptedDelta != nil && round.Round <= run.AcceptedDelta.Round+recentDeltaRoundCount
-	isInLongStep := hasRecentDelta && run.getOpenTask() != nil && 2*float64(u.residuals.stepSeconds) > round.RoundSeconds
+	isInLongStep := hasRecentDelta && run.getOpenTask() != nil && 2*float64(u.planner.GetStepSeconds()) > round.RoundSeconds
 	getsNoTask := hasRecentDelta && run.Version.Number+run.getTaskLagLimit(round.Round) < view.Version
 	return hadStandbyTask || (view.Member.IsSubstitute && (isInLongStep || getsNoTask)) || (view.TargetSeconds > 0 && (hasSlowLink || isInLongStep))
 }

@@ -28,6 +28,8 @@ const (
 	initialBackoff = 0.125
 	// deltaWaitFraction of a round is how long an upload waits for a late delta. The timeout is a tenth after the target.
 	deltaWaitFraction = 0.03
+	// earlyLeadFactor covers the variation of an upload that waits for no delta.
+	earlyLeadFactor = 1.25
 	// largestCommitFraction of a round bounds the time that counts as a commit, which can include a wait for other members.
 	largestCommitFraction = 0.1
 	// roundGrowth is how much longer than the last round a lagging member asks the next to be.
@@ -47,6 +49,7 @@ type Planner struct {
 	backoffCount, lastTimeoutCount int
 	// slowestLinkMbit is that of the last upload's view.
 	slowestLinkMbit      float64
+	stepSeconds          float32
 	allowsSmallerUpdates bool
 }
 
@@ -94,6 +97,20 @@ func (p *Planner) RecordSubmission(duration time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.submissionSeconds.addSample(max(0, duration.Seconds()))
+}
+
+// SetStepSeconds records the time of the trainer's steps, or 0 if that is unknown.
+func (p *Planner) SetStepSeconds(seconds float32) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.stepSeconds = seconds
+}
+
+// GetStepSeconds returns the value of the last SetStepSeconds.
+func (p *Planner) GetStepSeconds() float32 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.stepSeconds
 }
 
 // RecordCommit records the time from the end of an upload to its receipt.
@@ -148,10 +165,28 @@ func (p *Planner) GetReportedLeadTime(view client.View, heldVersion uint32) time
 	return p.GetLeadTime(view)
 }
 
+// IsUploadFirst reports whether the pipelined round of view is too short for a step and then an upload. The member
+// then uploads from its residual while it trains the delta for the next round's update.
+func (p *Planner) IsUploadFirst(view client.View) bool {
+	trainingSeconds := max(float64(p.GetStepSeconds()), minimumTrainingFraction*view.Round.TrainingSeconds)
+	return IsPipelined(view.Round) && view.LastTargetSeconds > 0 && trainingSeconds+p.GetLeadTime(view).Seconds() > view.LastTargetSeconds
+}
+
 // PlanUpload returns the time until an update must be taken from the residual even without a delta, or at most 0.
 func (p *Planner) PlanUpload(view client.View, viewAge time.Duration) time.Duration {
-	margin := (deltaWaitFraction - p.computeBackoff(view)) * view.Round.TrainingSeconds
-	return protocol.ConvertSeconds(view.TargetSeconds+margin) - viewAge - p.GetLeadTime(view)
+	leadSeconds := p.GetLeadTime(view).Seconds()
+	seconds := max(view.TargetSeconds, view.LastTargetSeconds) + deltaWaitFraction*view.Round.TrainingSeconds - leadSeconds
+	if p.IsUploadFirst(view) {
+		seconds = view.TargetSeconds - earlyLeadFactor*leadSeconds
+	}
+	return protocol.ConvertSeconds(seconds-p.computeBackoff(view)*view.Round.TrainingSeconds) - viewAge
+}
+
+// PlanNextDelta replaces PlanTraining if the upload is first. The delta is then in the residual when the next round opens.
+func (p *Planner) PlanNextDelta(view client.View, viewAge time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return max(0, protocol.ConvertSeconds(view.LastTargetSeconds-p.submissionSeconds.getMedian(0))-viewAge)
 }
 
 // PlanTraining returns the training time in the open round of view, which arrived viewAge ago.

@@ -85,6 +85,7 @@ func (v *View) addRun(run *Run, elapsed time.Duration) {
 		v.RemainingSeconds = max(0, round.GetDeadline()-elapsed).Seconds()
 		if elapsed < round.Target {
 			v.TargetSeconds = max(time.Millisecond, round.getMemberTarget(v.Member.ID)-elapsed).Seconds()
+			v.LastTargetSeconds = (round.Target - elapsed).Seconds()
 		}
 		v.Member.IsSubstitute = round.isUnselected(v.Member.ID) && round.needsSubstitutes()
 		if v.Member.IsStandby = round.isOnStandby(v.Member.ID); v.Member.IsStandby {

@@ -101,6 +101,8 @@ type View struct {
 	// TargetSeconds is the time until the member's upload should be complete. It is absent once every member's time has
 	// passed, and in a run with local_steps.
 	TargetSeconds float64 `json:"target_seconds,omitzero"`
+	// LastTargetSeconds is the latest TargetSeconds of any member. The round closes at about that time.
+	LastTargetSeconds float64 `json:"last_target_seconds,omitzero"`
 	// SlowestLinkMbit is the run's setting. A member leaves a server whose transfers are slower.
 	SlowestLinkMbit float64 `json:"slowest_link_mbit,omitzero"`
 

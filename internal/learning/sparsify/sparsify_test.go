@@ -2,6 +2,7 @@ package sparsify
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -207,4 +208,21 @@ func BenchmarkSparsify40M(b *testing.B) {
 			require.NoError(b, AccumulateDelta(residual, delta, plan))
 		}
 	})
+}
+
+// BenchmarkReferenceUpdate builds an update of the reference run. The lower step makes the first encoding too large.
+func BenchmarkReferenceUpdate(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 1))
+	residual := generateValues(40_000_000, func(int) float64 { return random.NormFloat64() })
+	partitioning, plan := newPartitioning(b, len(residual)), newUnboundedPlan(2_885_000)
+	plan.ByteLimit, plan.PartitionPeriod = 1_600_000, 4
+	for _, plan.Step = range []float64{2.5, 0.7} {
+		b.Run(fmt.Sprint("step_", plan.Step), func(b *testing.B) {
+			for b.Loop() {
+				update, err := BuildUpdate(partitioning, residual, plan, 1, random)
+				require.NoError(b, err)
+				b.ReportMetric(float64(len(update.Payload)), "bytes")
+			}
+		})
+	}
 }

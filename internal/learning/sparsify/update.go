@@ -10,8 +10,12 @@ import (
 	"sparsemerge/internal/learning/recipe"
 )
 
-// shrinkExponent compensates for the longer gaps, and so longer codes, of the entries that remain in a smaller update.
-const shrinkExponent = 1.3
+const (
+	// shrinkExponent compensates for the longer gaps, and so longer codes, of the entries that remain in a smaller update.
+	shrinkExponent, largestShrinkExponent = 1.3, 16
+	// shrinkTarget is the share of a limit that each step aims at. Steps towards the limit itself approach it from above.
+	shrinkTarget = 0.998
+)
 
 const (
 	// typicalMagnitudeRatio is the magnitude of a member with fresh data over that of the first round.
@@ -63,26 +67,38 @@ func BuildUpdateFromSelection(
 		update.Magnitude = math.Float32frombits(medianKey)
 	}
 	entries, values := quantizeEntries(selected, float64(update.Magnitude), plan, weight, random)
-	for update.Entries = entries; ; {
-		var err error
-		if update.Payload, err = codec.EncodeUpdate(partitioning, update.Entries); err != nil {
-			return Update{}, err
+	_, maximumSquaredNorm := plan.GetLevelLimits(weight)
+	entries, values = shrinkEntries(entries, values, float64(maximumSquaredNorm), func(entries codec.Entries) (squaredNorm float64) {
+		for _, level := range entries.Levels {
+			squaredNorm += float64(level) * float64(level)
 		}
-		summary, err := protocol.CheckBounds(partitioning, plan, weight, update.Payload)
-		if err == nil {
-			return update, nil
-		}
-		entryCount := len(update.Entries.Indices)
-		if entryCount == 0 {
-			return Update{}, fmt.Errorf("the round admits not even an empty update: %w", err)
-		}
-		_, maximumSquaredNorm := plan.GetLevelLimits(weight)
-		ratio := min(
-			max(0, float64(plan.ByteLimit-protocol.UpdateOverhead))/float64(len(update.Payload)),
-			float64(maximumSquaredNorm)/float64(max(1, summary.SquaredNorm)), 1)
-		positions := newWholeRegion(values).findLargest(min(entryCount-1, int(float64(entryCount)*math.Pow(ratio, shrinkExponent))))
-		update.Entries = codec.Entries{Indices: gatherValues(entries.Indices, positions), Levels: gatherValues(entries.Levels, positions)}
+		return squaredNorm
+	})
+	var err error
+	update.Entries, _ = shrinkEntries(entries, values, float64(max(0, plan.ByteLimit-protocol.UpdateOverhead)), func(entries codec.Entries) float64 {
+		update.Payload, err = codec.EncodeUpdate(partitioning, entries)
+		return float64(len(update.Payload))
+	})
+	if err != nil {
+		return Update{}, err
 	}
+	if _, err := protocol.CheckBounds(partitioning, plan, weight, update.Payload); err != nil {
+		return Update{}, fmt.Errorf("the round admits not even an empty update: %w", err)
+	}
+	return update, nil
+}
+
+// shrinkEntries drops the entries with the smallest values until measureSize, which it calls last with the result, is at most
+// limit. It uses the secant method on logarithms, because each call is a pass over millions of entries on the upload's critical path.
+func shrinkEntries(entries codec.Entries, values []float32, limit float64, measureSize func(codec.Entries) float64) (codec.Entries, []float32) {
+	for size, exponent := measureSize(entries), shrinkExponent; size > limit && len(values) > 0; {
+		previousSize, previousCount := size, float64(len(values))
+		positions := newWholeRegion(values).findLargest(int(previousCount * math.Pow(shrinkTarget*limit/size, exponent)))
+		entries, values = codec.Entries{Indices: gatherValues(entries.Indices, positions), Levels: gatherValues(entries.Levels, positions)}, gatherValues(values, positions)
+		size = measureSize(entries)
+		exponent = min(max(math.Log(previousCount/float64(len(values)))/math.Log(previousSize/size), 1), largestShrinkExponent)
+	}
+	return entries, values
 }
 
 // computeNorm returns the L2 norm of values after clipping each to entryBound.

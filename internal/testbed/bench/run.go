@@ -23,7 +23,8 @@ type Report struct {
 	loadgen.Report
 	ResourceReport
 	FaultReport
-	AuditRecordCount uint64 `json:"audit_record_count"`
+	AuditRecordCount uint64                `json:"audit_record_count"`
+	Agents           []loadgen.AgentReport `json:"agents,omitempty"`
 }
 
 // StopCondition ends a benchmark once it has reached RoundCount, FaultCount and Duration.
@@ -84,6 +85,9 @@ func (s *Session) FinishRun(ctx context.Context) Report {
 	defer cancel()
 	var report Report
 	report.Report = s.Workload.BuildReport()
+	for _, trainer := range s.Trainers {
+		report.Agents = append(report.Agents, trainer.BuildReport())
+	}
 	report.ResourceReport = s.sampler.buildReport(ctx, report.Report)
 	if s.options.Injector != nil {
 		report.FaultReport = s.options.Injector.GetReport()
@@ -103,7 +107,7 @@ func (s *Session) FinishRun(ctx context.Context) Report {
 // waitForAgents waits until every agent has offered a task, and so had its residual checked, after the last round.
 func (s *Session) waitForAgents(ctx context.Context) error {
 	version := s.Workload.GetProgress().Version
-	isUnchecked := func(trainer *loadgen.Trainer) bool { return trainer.GetCheckedRound() <= version }
+	isUnchecked := func(trainer *loadgen.Trainer) bool { return !trainer.IsTimed() && trainer.GetCheckedRound() <= version }
 	for {
 		index := slices.IndexFunc(s.Trainers, isUnchecked)
 		if index < 0 {

@@ -165,7 +165,7 @@ func (s *Session) startAgent(ctx context.Context, name string, invitation protoc
 	}
 	s.agents = append(s.agents, process)
 	return func() {
-		trainer := s.Workload.StartTrainer(dataDirectory, identity.Member)
+		trainer := s.Workload.StartTrainer(dataDirectory, identity.Member, s.options.Injector != nil)
 		if s.Trainers = append(s.Trainers, trainer); host != nil {
 			go func() { // Like the simulated members, an agent gets version 0 without a limit.
 				for trainer.GetCheckedRound() == 0 && ctx.Err() == nil {

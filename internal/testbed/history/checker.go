@@ -108,8 +108,9 @@ type memberRecord struct {
 	Member
 	lastSavedRound uint32
 	// excludedCount counts the rounds since lastSavedRound in which the member was live.
-	excludedCount int
-	refusalCounts map[protocol.Code]uint64
+	excludedCount    int
+	isAlwaysEligible bool
+	refusalCounts    map[protocol.Code]uint64
 	// blockedTime is the close of the first of the consecutive rounds that the member could not attempt, or zero.
 	blockedTime time.Time
 	// limitedRounds are the rounds in which the audit log allows a limited weight.

@@ -25,6 +25,13 @@ func (c *Checker) RecordAttempt(member, round uint32) {
 	}
 }
 
+// ExpectInclusion makes every round count for member, which is an agent that no fault affects.
+func (c *Checker) ExpectInclusion(member uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.members[member].isAlwaysEligible = true
+}
+
 // updateBlockedTime reports whether the member has waited for the cluster for more than failoverTimeout at the close of the round.
 func (m *memberRecord) updateBlockedTime(record *roundRecord) bool {
 	isInRoster, hasRead := record.readers[m.ID]
@@ -52,7 +59,7 @@ func (c *Checker) checkInclusion(manifest protocol.Manifest, record *roundRecord
 		case len(manifest.Updates) == 0:
 		case member.lastSavedRound == manifest.Version:
 			member.excludedCount = 0
-		case isBlocked, member.IsHonest && record.readers[id] && (isOnTime[id] || record.closedBefore.Before(record.targetTime)):
+		case isBlocked, member.isAlwaysEligible, member.IsHonest && record.readers[id] && (isOnTime[id] || record.closedBefore.Before(record.targetTime)):
 			if member.excludedCount++; member.excludedCount == inclusionWindow {
 				c.addViolation(Inclusion, "member %d was live or blocked by the cluster in %d rounds from round %d to round %d, and was saved in none",
 					id, inclusionWindow, member.lastSavedRound+1, manifest.Version)

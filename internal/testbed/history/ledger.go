@@ -10,9 +10,9 @@ import (
 
 // Ledger accounts for one member's gradient mass in float64. For every coordinate,
 //
-//	accepted deltas = saved updates + residual + declared decay
+//	accepted deltas = saved updates + residual + outbox + declared decay
 //
-// must hold whenever the member's outbox is empty. A Ledger is not safe for concurrent use.
+// must hold. A Ledger is not safe for concurrent use.
 type Ledger struct {
 	// HasOutbox postpones the decay, as an unresolved update does.
 	HasOutbox bool
@@ -51,15 +51,19 @@ func (l *Ledger) SubtractUpdate(plan recipe.Plan, weight uint32, entries codec.E
 	}
 }
 
-// CompareResidual reports the first coordinate at which residual differs from the ledger by more than the rounding error.
-// It then adopts residual, so that rounding errors do not accumulate.
-func (l *Ledger) CompareResidual(residual []float32) (err error) {
+// CompareResidual reports the first coordinate at which residual plus outbox, which may be nil, differs from the ledger by more
+// than the rounding error. It then adopts that sum, so that rounding errors do not accumulate.
+func (l *Ledger) CompareResidual(residual, outbox []float32) (err error) {
 	for index, value := range residual {
-		actual, tolerance := float64(value), l.tolerances[index]+math.SmallestNonzeroFloat32
+		actual, sumError := float64(value), 0.0
+		if outbox != nil && outbox[index] != 0 {
+			actual, sumError = actual+float64(outbox[index]), float32Epsilon*(math.Abs(actual)+math.Abs(float64(outbox[index])))
+		}
+		tolerance := l.tolerances[index] + sumError + math.SmallestNonzeroFloat32
 		if difference := math.Abs(actual - l.residual[index]); err == nil && (difference > tolerance || math.IsNaN(difference)) {
 			err = fmt.Errorf("residual is %g at index %d, expected %g within %g", actual, index, l.residual[index], tolerance)
 		}
-		l.residual[index], l.tolerances[index] = actual, 0
+		l.residual[index], l.tolerances[index] = actual, sumError
 	}
 	return err
 }

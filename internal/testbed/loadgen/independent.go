@@ -152,15 +152,28 @@ func (m *member) runRounds(ctx context.Context) (err error) {
 
 // planTraining returns the time until the member's submission in the round of view.
 func (m *member) planTraining(view *timedView) time.Duration {
-	planned := m.planner.PlanTraining(view.View, time.Since(view.receiveTime))
 	if !m.isScheduled {
 		return m.fixedTrainingTime
 	}
-	// The last step boundary has a random phase. If there is none, an agent takes the update from the residual.
-	if sinceBoundary := protocol.ConvertSeconds(m.workload.config.StepSeconds * m.random.Float64()); sinceBoundary < planned {
-		return planned - sinceBoundary
+	viewAge, stepTime := time.Since(view.receiveTime), protocol.ConvertSeconds(m.workload.config.StepSeconds)
+	m.planner.SetStepSeconds(float32(stepTime.Seconds()))
+	deltaTime := findSubmissionTime(m.planner.PlanTraining(view.View, viewAge), time.Duration(float64(stepTime)*m.random.Float64()), stepTime)
+	if !schedule.IsPipelined(view.Round) || view.TargetSeconds == 0 {
+		return deltaTime
 	}
-	return planned
+	uploadTime := max(0, m.planner.PlanUpload(view.View, viewAge))
+	if m.planner.IsUploadFirst(view.View) {
+		return uploadTime
+	}
+	return min(deltaTime, uploadTime)
+}
+
+// findSubmissionTime returns the last step boundary within trainingTime, or else firstBoundary.
+func findSubmissionTime(trainingTime, firstBoundary, stepTime time.Duration) time.Duration {
+	if stepTime == 0 {
+		return trainingTime
+	}
+	return firstBoundary + max(0, trainingTime-firstBoundary).Truncate(stepTime)
 }
 
 // contributeUpdate trains and uploads, unless the round of view closes first. Only a scheduled member obeys its standby.

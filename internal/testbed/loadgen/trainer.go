@@ -2,16 +2,18 @@ package loadgen
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/protocol"
@@ -27,11 +29,15 @@ const (
 	// lossReportTaskCount is the number of tasks within which an agent must notice a rolled-back disk. An upload that was
 	// in flight when the disk was replaced can be saved after the first of them.
 	lossReportTaskCount = 2
+	// deferredTaskLimit bounds the saved updates that a timed trainer holds until its next check.
+	deferredTaskLimit = 32
+	// levelDeviation is the standard deviation of a delta's int8 levels.
+	levelDeviation = 2
 )
 
-// Trainer drives an agent process through its socket with synthetic deltas. At each task, when the agent's outbox is
-// empty, it compares the agent's residual with its own ledger of the deltas it submitted and the updates in the
-// cluster's manifests. Crash, Pause and ExpectStateLoss must not be called concurrently.
+// Trainer drives an agent process through its socket with synthetic deltas. At each task, it compares the agent's residual
+// with its own ledger of the deltas it submitted and the updates in the cluster's manifests. That blocks the agent and
+// waits for the checker, so a timed trainer defers it. Crash, Pause and ExpectStateLoss must not be called concurrently.
 type Trainer struct {
 	workload *Workload
 	member   uint32
@@ -42,15 +48,25 @@ type Trainer struct {
 	Stop       func()
 	pauseMutex sync.Mutex
 	isAbsent   atomic.Bool
+	isTimed    bool
+	group      sync.WaitGroup
+	// levels, rotated, are each delta.
+	levels []byte
+	// A pipelined trainer's steps count from startTime. It would pause from pauseTime until its next task.
+	startTime, pauseTime time.Time
+	pausedTime           atomic.Int64
 
 	savedMutex sync.Mutex
 	// savedUpdates are in checked versions, and not yet in the ledger.
 	savedUpdates []agentUpdate
+	savedCount   int
 	checkedRound atomic.Uint32
 
 	// The remaining fields are the checker's record, which survives a Crash.
-	ledger         *history.Ledger
-	task           agent.Task
+	ledger *history.Ledger
+	task   agent.Task
+	// deferredTasks precede task. Their deltas were accepted, but are not in the ledger.
+	deferredTasks  []agent.Task
 	isConfirmed    bool
 	lastSavedRound uint32
 	// knownRecordCount is the number of records that the agent's ledger had received at the last task.
@@ -68,10 +84,17 @@ type agentUpdate struct {
 }
 
 // StartTrainer starts the trainer of the agent in directory. Call it after CreateRun and before the first round.
-func (w *Workload) StartTrainer(directory string, member uint32) *Trainer {
+func (w *Workload) StartTrainer(directory string, member uint32, hasFaults bool) *Trainer {
 	t := &Trainer{
-		workload: w, member: member, Directory: directory, client: agent.NewTrainerClient(directory),
-		ledger: history.NewLedger(w.config.ParameterCount), task: agent.Task{Sequence: 1}, lossRounds: map[uint32]bool{},
+		workload: w, member: member, Directory: directory, client: agent.NewTrainerClient(directory), levels: make([]byte, w.config.ParameterCount),
+		ledger: history.NewLedger(w.config.ParameterCount), task: agent.Task{Sequence: 1}, lossRounds: map[uint32]bool{}, startTime: time.Now(),
+	}
+	random := rand.New(rand.NewPCG(w.config.Seed, uint64(member)))
+	for index := range t.levels {
+		t.levels[index] = byte(int8(math.Round(levelDeviation * random.NormFloat64())))
+	}
+	if t.isTimed = !hasFaults && w.config.StepSeconds > 0 && w.config.ShiftRoundCount == 0; t.isTimed {
+		w.Checker.ExpectInclusion(member)
 	}
 	t.client.TakesPreviews = true
 	if member%2 == 0 {
@@ -84,9 +107,8 @@ func (w *Workload) StartTrainer(directory string, member uint32) *Trainer {
 
 func (t *Trainer) startTasks() {
 	ctx, cancel := context.WithCancel(context.Background())
-	var group sync.WaitGroup
-	t.Stop = func() { cancel(); group.Wait() }
-	group.Go(func() {
+	t.Stop = func() { cancel(); t.group.Wait() }
+	t.group.Go(func() {
 		for previousID := ""; ctx.Err() == nil; {
 			var err error
 			if previousID, err = t.runTask(ctx, previousID); err != nil {
@@ -115,6 +137,26 @@ func (t *Trainer) ExpectStateLoss() { t.lossToleranceCount, t.task.ID = lossRepo
 // GetCheckedRound returns the round of the last task at which the residual was checked.
 func (t *Trainer) GetCheckedRound() uint32 { return t.checkedRound.Load() }
 
+// IsTimed reports whether the trainer defers its checks until CheckEnd.
+func (t *Trainer) IsTimed() bool { return t.isTimed }
+
+// AgentReport holds an agent's share of the checked rounds, and the share of the time that its trainer would have trained.
+type AgentReport struct {
+	IsPipelined      bool    `json:"is_pipelined"`
+	InclusionRate    float64 `json:"inclusion_rate"`
+	TrainingFraction float64 `json:"training_fraction"`
+}
+
+// BuildReport returns the results so far.
+func (t *Trainer) BuildReport() AgentReport {
+	t.savedMutex.Lock()
+	defer t.savedMutex.Unlock()
+	return AgentReport{
+		t.client.Mode == agent.ModePipelined, ComputeRatio(float64(t.savedCount), float64(t.workload.GetRoundCount())),
+		1 - ComputeRatio(float64(t.pausedTime.Load()), float64(time.Since(t.workload.recorder.startTime))),
+	}
+}
+
 // IsSavedWithoutTask reports whether a round after version has saved the agent although no task of such a round was checked.
 func (t *Trainer) IsSavedWithoutTask(ctx context.Context, version uint32) bool {
 	status, err := t.client.GetStatus(ctx)
@@ -127,6 +169,7 @@ func (t *Trainer) runTask(ctx context.Context, previousID string) (string, error
 		return previousID, t.waitForShift(ctx)
 	}
 	task, err := t.client.GetTask(ctx, previousID)
+	receiveTime, config := time.Now(), t.workload.config
 	switch {
 	case err != nil:
 		return "", err
@@ -134,21 +177,34 @@ func (t *Trainer) runTask(ctx context.Context, previousID string) (string, error
 		return previousID, nil
 	case task.State == agent.TaskFinished:
 		return task.ID, nil
-	case task.ID != t.task.ID:
+	case task.ID == t.task.ID:
+	case t.isTimed && t.isConfirmed && task.Sequence == t.task.Sequence+1 && len(t.deferredTasks) < deferredTaskLimit:
+		previous := t.task
+		t.group.Go(func() { _ = t.checkVersion(ctx, task, previous.Version) }) // A later version may have replaced the file.
+		t.deferredTasks, t.task, t.isConfirmed = append(t.deferredTasks, previous), *task, false
+	default:
 		if err := t.checkTask(ctx, task); err != nil {
 			return "", err
 		}
 	}
-	trainingSeconds := task.TrainingSeconds
-	if config := t.workload.config; config.ScheduledPercent < 100 || config.isLockstep() {
-		trainingSeconds = min(trainingSeconds, config.TrainingSeconds/computeSpread)
+	trainingTime, stepTime := protocol.ConvertSeconds(task.TrainingSeconds), protocol.ConvertSeconds(config.StepSeconds)
+	if config.ScheduledPercent < 100 || config.isLockstep() {
+		trainingTime = min(trainingTime, protocol.ConvertSeconds(config.TrainingSeconds/computeSpread))
 	}
-	wait.SleepForDuration(ctx, protocol.ConvertSeconds(trainingSeconds))
-	request := agent.DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, StepCount: 1}
-	delta, levels, scale := t.generateDelta(task)
-	content := weights.ViewBytes(delta)
-	if t.client.Mode == agent.ModePipelined {
-		content, request.Scale = levels, scale
+	firstBoundary := stepTime
+	if t.client.Mode == agent.ModePipelined && stepTime > 0 {
+		firstBoundary -= receiveTime.Sub(t.startTime) % stepTime
+	}
+	if !t.pauseTime.IsZero() {
+		t.pausedTime.Add(int64(max(0, receiveTime.Sub(t.pauseTime))))
+	}
+	wait.SleepForDuration(ctx, findSubmissionTime(trainingTime, firstBoundary, stepTime)-time.Since(receiveTime))
+	request := agent.DeltaRequest{Run: task.Run, Round: task.Round, Sequence: task.Sequence, StepCount: 1, StepSeconds: float32(config.StepSeconds)}
+	content, scale := t.generateLevels(task)
+	if t.pauseTime = time.Now(); t.client.Mode == agent.ModePipelined {
+		request.Scale, t.pauseTime = scale, t.pauseTime.Add(protocol.ConvertSeconds(task.OverlapSeconds))
+	} else {
+		content = weights.ViewBytes(scaleLevels(content, scale))
 	}
 	t.pauseMutex.Lock()
 	t.pauseMutex.Unlock() //nolint:staticcheck // The empty critical section waits for the end of a Pause.
@@ -162,30 +218,23 @@ func (t *Trainer) runTask(ctx context.Context, previousID string) (string, error
 	return task.ID, nil
 }
 
-// generateDelta returns the same delta for every attempt at a task. It is scale times the int8 levels.
-func (t *Trainer) generateDelta(task *agent.Task) (delta []float32, levels []byte, scale float32) {
-	random := rand.New(rand.NewPCG(t.workload.config.Seed+uint64(t.member)<<32, uint64(task.Round)<<32+task.Sequence))
-	delta, levels = make([]float32, t.workload.config.ParameterCount), make([]byte, t.workload.config.ParameterCount)
-	scale = float32(task.LearningRate / 2)
-	for index := range delta {
-		level := int8(math.Round(2 * random.NormFloat64()))
-		delta[index], levels[index] = scale*float32(level), byte(level)
-	}
-	return delta, levels, scale
+// generateLevels returns the same int8 levels for every attempt at a task, and the value of one.
+func (t *Trainer) generateLevels(task *agent.Task) (levels []byte, scale float32) {
+	offset := rand.New(rand.NewPCG(uint64(task.Round), task.Sequence)).IntN(len(t.levels))
+	return slices.Concat(t.levels[offset:], t.levels[:offset]), float32(task.LearningRate / levelDeviation)
 }
 
-// checkTask checks the agent's version and residual. After an error it has changed nothing.
-func (t *Trainer) checkTask(ctx context.Context, task *agent.Task) error {
+func scaleLevels(levels []byte, scale float32) []float32 {
+	delta := make([]float32, len(levels))
+	for index, level := range levels {
+		delta[index] = scale * float32(int8(level))
+	}
+	return delta
+}
+
+// checkVersion checks the agent's version for task, which follows a task with previousVersion.
+func (t *Trainer) checkVersion(ctx context.Context, task *agent.Task, previousVersion uint32) error {
 	w := t.workload
-	state, err := agent.ReadLedger(t.Directory)
-	if err != nil {
-		return err
-	}
-	for _, record := range state.Records {
-		if record.Event == agent.EventSelected && record.Round >= task.Round {
-			return errors.New("the agent has taken an update from the residual since it issued the task")
-		}
-	}
 	version, err := t.readVersion(ctx, task)
 	if err != nil {
 		return err
@@ -194,51 +243,102 @@ func (t *Trainer) checkTask(ctx context.Context, task *agent.Task) error {
 	if err != nil {
 		return err
 	}
-	isAccepted, previous := task.Sequence == t.task.Sequence+1 && t.task.Round < task.Round, protocol.Manifest{}
-	if isAccepted {
-		if previous, _, err = w.operator.Client.GetManifest(ctx, w.Run, t.task.Round); err != nil {
-			return err
-		}
+	if version.IsPreview {
+		manifest.Weights = manifest.Preview.Weights
 	}
-	for w.checkedVersion.Load() < task.Round-1 {
+	if task.Version < previousVersion || version.Version < task.Version || weights.ComputeDigest(w.partitioning, version.Values) != manifest.Weights {
+		w.Checker.ReportViolation(history.VersionOrder, "agent %d offered version %d after version %d; its weights must have digest %s",
+			t.member, task.Version, previousVersion, manifest.Weights)
+	}
+	return nil
+}
+
+// checkTask checks the agent's version and residual. After an error it has changed nothing.
+func (t *Trainer) checkTask(ctx context.Context, task *agent.Task) error {
+	state, err := agent.ReadLedger(t.Directory)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(state.Records, func(record agent.LedgerRecord) bool {
+		return record.Event == agent.EventSaved && record.Round >= task.Round
+	}) {
+		return errors.New("an update from the residual was saved since the agent issued the task")
+	}
+	if err := t.checkVersion(ctx, task, t.task.Version); err != nil {
+		return err
+	}
+	for t.workload.checkedVersion.Load() < task.Round-1 {
 		if !wait.SleepForDuration(ctx, checkPollPeriod) {
 			return ctx.Err()
 		}
 	}
+	return t.checkLedger(ctx, state, task)
+}
 
-	if version.IsPreview {
-		manifest.Weights = manifest.Preview.Weights
+func (w *Workload) checkTimedTrainers(ctx context.Context) error {
+	var group errgroup.Group
+	for _, trainer := range w.trainers {
+		if trainer.isTimed {
+			group.Go(func() error { return trainer.checkEnd(ctx) })
+		}
 	}
-	if task.Version < t.task.Version || version.Version < task.Version || weights.ComputeDigest(w.partitioning, version.Values) != manifest.Weights {
-		w.Checker.ReportViolation(history.VersionOrder, "agent %d offered version %d after version %d; its weights must have digest %s",
-			t.member, task.Version, t.task.Version, manifest.Weights)
+	return group.Wait()
+}
+
+// checkEnd checks the residual of a stopped trainer, as if for a task after the agent's last saved update.
+func (t *Trainer) checkEnd(ctx context.Context) error {
+	state, err := agent.ReadLedger(t.Directory)
+	if err != nil {
+		return err
 	}
+	next := agent.Task{Round: 1, Sequence: 1}
+	for _, record := range state.Records {
+		if next.Sequence = max(next.Sequence, record.Sequence+1); record.Event == agent.EventSaved {
+			next.Round = record.Round + 1
+		}
+	}
+	return t.checkLedger(ctx, state, &next)
+}
+
+// checkLedger compares state with the deltas before task, and the updates that were saved before its round.
+func (t *Trainer) checkLedger(ctx context.Context, state agent.Ledger, task *agent.Task) error {
+	w, acceptedTasks, isAccepted := t.workload, t.deferredTasks, task.Sequence == t.task.Sequence+1 && (t.isTimed || t.task.Round < task.Round)
 	if isAccepted {
-		t.addLastDelta(previous.Plan, state.Records)
+		acceptedTasks = append(acceptedTasks, t.task)
+	}
+	plans := make([]recipe.Plan, len(acceptedTasks))
+	for index, accepted := range acceptedTasks {
+		manifest, _, err := w.operator.Client.GetManifest(ctx, w.Run, accepted.Round)
+		if err != nil {
+			return err
+		}
+		plans[index] = manifest.Plan
+	}
+	for index, accepted := range acceptedTasks {
+		t.addDelta(&accepted, plans[index], state.Records)
 	}
 	t.subtractSavedUpdates(task.Round - 1)
 	if guarantee, err := t.checkResidual(state, task, isAccepted); err != nil {
 		w.Checker.ReportViolation(guarantee, "agent %d at the task of round %d: %v", t.member, task.Round, err)
 	}
 	w.recorder.addCount(countResidualChecks)
-	t.task, t.isConfirmed = *task, false
+	t.task, t.deferredTasks, t.isConfirmed = *task, nil, false
 	t.checkedRound.Store(task.Round)
 	return nil
 }
 
-// addLastDelta takes from records only the order of the delta and the updates that the agent has created without one.
-func (t *Trainer) addLastDelta(plan recipe.Plan, records []agent.LedgerRecord) {
+// addDelta takes from records only the order of the delta and the updates that the agent has created without one.
+func (t *Trainer) addDelta(task *agent.Task, plan recipe.Plan, records []agent.LedgerRecord) {
 	t.ledger.HasOutbox = false
 	for _, record := range records {
-		if record.Event == agent.EventAccepted && record.Round == t.task.Round {
+		if record.Event == agent.EventAccepted && record.Round == task.Round {
 			break
 		}
 		if t.ledger.HasOutbox = record.Event == agent.EventSelected; record.Event == agent.EventSaved {
 			t.subtractSavedUpdates(record.Round)
 		}
 	}
-	delta, _, _ := t.generateDelta(&t.task)
-	t.ledger.AddDelta(plan, delta)
+	t.ledger.AddDelta(plan, scaleLevels(t.generateLevels(task)))
 }
 
 func (t *Trainer) checkResidual(state agent.Ledger, task *agent.Task, isAccepted bool) (history.Guarantee, error) {
@@ -264,7 +364,7 @@ func (t *Trainer) checkResidual(state agent.Ledger, task *agent.Task, isAccepted
 		t.workload.recorder.addCount(countDeclaredLosses)
 		t.ledger = history.NewLedger(len(state.Residual))
 	}
-	difference := t.ledger.CompareResidual(state.Residual)
+	difference := t.ledger.CompareResidual(state.Residual, state.Outbox)
 	switch {
 	case isLossDeclared && !isLossTolerated:
 		return history.Conservation, fmt.Errorf("it discarded its residual although its disk was intact: %s", lastRecord.Reason)
@@ -284,7 +384,7 @@ func (t *Trainer) checkResidual(state agent.Ledger, task *agent.Task, isAccepted
 func (t *Trainer) addSavedUpdate(update agentUpdate) {
 	t.savedMutex.Lock()
 	defer t.savedMutex.Unlock()
-	t.savedUpdates = append(t.savedUpdates, update)
+	t.savedUpdates, t.savedCount = append(t.savedUpdates, update), t.savedCount+1
 }
 
 func (t *Trainer) subtractSavedUpdates(version uint32) {
@@ -309,6 +409,8 @@ func (t *Trainer) readVersion(ctx context.Context, task *agent.Task) (version ag
 		return version, err
 	}
 	version = agent.Vector{Version: task.Version, IsPreview: task.PreviewPath != "", Values: make([]float32, t.workload.config.ParameterCount)}
-	_, err = binary.Decode(content, binary.LittleEndian, version.Values)
-	return version, err
+	if copy(weights.ViewBytes(version.Values), content) != len(content) {
+		clear(version.Values) // The digest then reveals that the file is too long.
+	}
+	return version, nil
 }

@@ -172,6 +172,9 @@ func (w *Workload) CheckEnd(ctx context.Context) (auditRecordCount uint64, err e
 	if err := w.checkVersionsThrough(ctx, run.Version, false); err != nil {
 		return 0, err
 	}
+	if err := w.checkTimedTrainers(ctx); err != nil {
+		return 0, err
+	}
 	summary := history.NewAuditSummary(w.Run)
 	if err := w.operator.Client.ReadAudit(ctx, 0, func(record protocol.AuditRecord) error { summary.AddRecord(record); return nil }); err != nil {
 		return 0, fmt.Errorf("read the audit log: %w", err)
