@@ -109,12 +109,6 @@ func (t *trainerActivity) countStartRequests(change int) {
 	t.startRequestCount += change
 }
 
-func (t *trainerActivity) isWaitingForTask() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.taskRequestCount > 0
-}
-
 func (t *trainerActivity) getProfile() trainerProfile {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -131,7 +131,8 @@ func (t *taskIssuer) describeTask(view *timedView, current *state, mode TrainerM
 	if mode == ModePipelined && view.Round != nil && schedule.IsPipelined(view.Round) {
 		lag = run.getTaskLagLimit(view.Round.Round)
 	}
-	if t.config.isOutsideWindow() || !t.isCurrent(run, view, lag) || !t.store.hasSpecification(run) || run.GetOutbox() != nil {
+	isUpdateFirst := run.isUpdateFirst(view)
+	if t.config.isOutsideWindow() || !t.isCurrent(run, view, lag) || !t.store.hasSpecification(run) || (run.GetOutbox() != nil && !isUpdateFirst) {
 		return nil
 	}
 	task := &Task{
@@ -152,7 +153,7 @@ func (t *taskIssuer) describeTask(view *timedView, current *state, mode TrainerM
 	}
 	if view.RunState != protocol.RunFinished {
 		// With at most one delta after the recorded mark, an old copy cannot overtake the original's generation.
-		if !isRoundAvailable(run, view) || run.StandbyRound == view.Round.Round || !t.marks.isMarkRecorded(current) {
+		if (!isRoundAvailable(run, view) && !isUpdateFirst) || run.StandbyRound == view.Round.Round || !t.marks.isMarkRecorded(current) {
 			return nil
 		}
 		task.ID, task.State, task.Round = formatTaskID(run.ID, view.Round.Round, task.Sequence), TaskTrain, view.Round.Round
@@ -168,9 +169,15 @@ func (t *taskIssuer) describeTask(view *timedView, current *state, mode TrainerM
 	return task
 }
 
+// isUpdateFirst reports whether the open pipelined round has taken its update from the residual, and still awaits its delta.
+func (r *runState) isUpdateFirst(view *timedView) bool {
+	round := view.Round
+	return view.RoundOpen && view.Member.Weight > 0 && schedule.IsPipelined(round) && r.LastUpdateRound == round.Round && r.AcceptedDelta != nil && r.AcceptedDelta.Round < round.Round
+}
+
 // isDeltaForNextRound reports whether the update of the view's round, if it needs one, is taken before a delta can arrive.
 func (t *taskIssuer) isDeltaForNextRound(run *runState, view *timedView, mode TrainerMode) bool {
-	return mode == ModePipelined && (view.Member.IsStandby || run.isDeltaUnsent()) && t.planner.IsUploadFirst(view.View)
+	return mode != ModeLockstep && (run.isUpdateFirst(view) || ((view.Member.IsStandby || run.isDeltaUnsent()) && t.planner.IsUploadFirst(view.View)))
 }
 
 type runVersion struct {
@@ -213,8 +220,11 @@ func (t *taskIssuer) issueTask(previousID string, mode TrainerMode) (*Task, erro
 		return nil, cmp.Or(err, refusal.convertToError())
 	}
 	run := &current.Run
-	if run.GetOutbox() != nil && run.IsOutboxUnsent { // After an abandoned scan, only a discard request returns it.
-		return nil, t.guard.barrier.convertAbandonedScan()
+	if run.GetOutbox() != nil && t.guard.isSendingBlocked() { // No discard can precede a task until the outbox is resolved.
+		if !run.IsOutboxUnsent {
+			return nil, nil
+		}
+		return nil, t.guard.barrier.convertAbandonedScan() // After an abandoned scan, only a discard request returns it.
 	}
 	task := t.describeTask(view, current, mode)
 	// A pipelined trainer that has submitted no delta for the round must learn of a discard, and then gets the task again.

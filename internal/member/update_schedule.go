@@ -12,9 +12,6 @@ const blockingMissLimit = 2
 // maximumUpdateLag lets a member on a slow link send from its residual during its next download.
 const maximumUpdateLag = 2 * schedule.MaximumSlowLag
 
-// shortestDeltaWait lets a fast trainer's delta precede the update also in a round that is shorter than the lead time.
-const shortestDeltaWait = 100 * time.Millisecond
-
 // recentDeltaRoundCount is the number of rounds that the step of a supported member spans.
 const recentDeltaRoundCount = 4
 
@@ -44,14 +41,6 @@ func (u *updateScheduler) isUpdateUseful(current *state, view *timedView) bool {
 		return false
 	}
 	mode := u.store.trainer.getProfile().Mode
-	// A round that has an update gives no task, so a waiting trainer goes first. One that also waits for the version does
-	// so only if the last round's update has cost it that round's task.
-	if round := view.Round.Round; run.Task != nil && run.Task.Descriptor.Round < round && u.store.trainer.isWaitingForTask() {
-		hasLostTask := mode == ModeBlocking && run.LastUpdateRound == round-1 && run.Task.Descriptor.Round < round-1
-		if hasLostTask || u.tasks.describeTask(view, current, mode) != nil {
-			return false
-		}
-	}
 	// In a blocking round, only a timeout tells a step that outlasts the round from a quorum that ends it early.
 	if !schedule.IsPipelined(view.Round) {
 		return mode != ModeLockstep && run.getOpenTask() != nil && view.Member.TimeoutCount > 0
@@ -60,7 +49,7 @@ func (u *updateScheduler) isUpdateUseful(current *state, view *timedView) bool {
 	if mode == ModePipelined {
 		return run.isDeltaUnsent() || missedCount > 0 || u.isUpdateExpected(run, view)
 	}
-	return mode == ModeBlocking && (missedCount >= blockingMissLimit || (run.isDeltaUnsent() && run.Version.Number < view.Version && u.planner.IsUploadFirst(view.View)))
+	return mode == ModeBlocking && (missedCount >= blockingMissLimit || (run.isDeltaUnsent() && run.Version.Number < view.Version))
 }
 
 // isUpdateExpected reports whether a pipelined round counts on the member although its trainer may submit no delta for it.
@@ -86,11 +75,7 @@ func (u *updateScheduler) fillOutbox(view *timedView) error {
 	if !u.isUpdateUseful(current, view) {
 		return nil
 	}
-	delay := u.planner.PlanUpload(view.View, time.Since(view.receiveTime))
-	if task := current.Run.getOpenTask(); task != nil && task.Descriptor.Round == view.Round.Round {
-		delay = max(delay, shortestDeltaWait-time.Since(task.IssueTime).Abs())
-	}
-	if delay > 0 && current.Run.StandbyRound != view.Round.Round {
+	if delay := u.planner.PlanUpload(view.View, time.Since(view.receiveTime)); delay > 0 && current.Run.StandbyRound != view.Round.Round {
 		u.updateTimer.Reset(delay)
 		return nil
 	}

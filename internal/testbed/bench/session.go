@@ -83,7 +83,7 @@ func StartSession(ctx context.Context, options Options) (_ *Session, err error) 
 	if options.Injector != nil {
 		options.Injector.AttachWorkload(s.Workload)
 	}
-	var trainerStarts []func()
+	var trainerStarts []func() error
 	for index, invitation := range s.Workload.AgentInvitations {
 		startTrainer, err := s.startAgent(ctx, fmt.Sprintf("agent-%d", index+1), invitation)
 		if err != nil {
@@ -98,7 +98,9 @@ func StartSession(ctx context.Context, options Options) (_ *Session, err error) 
 		s.limitServerLinks()
 	}
 	for _, startTrainer := range trainerStarts {
-		startTrainer()
+		if err := startTrainer(); err != nil {
+			return nil, err
+		}
 	}
 	if options.Injector != nil {
 		if err := options.Injector.AttachTrainers(s.Trainers); err != nil {
@@ -137,7 +139,7 @@ func (s *Session) startCluster(ctx context.Context) (err error) {
 }
 
 // startAgent enrols and starts an agent process. Its trainer can start once the run exists.
-func (s *Session) startAgent(ctx context.Context, name string, invitation protocol.Invitation) (startTrainer func(), err error) {
+func (s *Session) startAgent(ctx context.Context, name string, invitation protocol.Invitation) (startTrainer func() error, err error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -164,16 +166,22 @@ func (s *Session) startAgent(ctx context.Context, name string, invitation protoc
 		process.Binary, process.Arguments = host.WrapCommand(process.Binary, process.Arguments)
 	}
 	s.agents = append(s.agents, process)
-	return func() {
-		trainer := s.Workload.StartTrainer(dataDirectory, identity.Member, s.options.Injector != nil)
-		if s.Trainers = append(s.Trainers, trainer); host != nil {
-			go func() { // Like the simulated members, an agent gets version 0 without a limit.
-				for trainer.GetCheckedRound() == 0 && ctx.Err() == nil {
-					wait.SleepForDuration(ctx, pollPeriod)
+	return func() error {
+		if host != nil { // Like the simulated members, an agent gets version 0 without a limit.
+			client := member.NewTrainerClient(dataDirectory)
+			for client.TakesPreviews = true; wait.SleepForDuration(ctx, pollPeriod) && process.IsRunning(); {
+				if version, _ := client.GetVector(ctx, s.Workload.Run, 0, false); version.Values != nil { // It may not listen yet.
+					break
 				}
-				host.SetLink(link)
-			}()
+			}
+			process.KillProcess() // Its connections would go on at the speed that they have measured.
+			host.SetLink(link)
+			if err := process.StartProcess(); err != nil {
+				return err
+			}
 		}
+		s.Trainers = append(s.Trainers, s.Workload.StartTrainer(dataDirectory, identity.Member, s.options.Injector != nil))
+		return nil
 	}, process.StartProcess()
 }
 

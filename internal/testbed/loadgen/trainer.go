@@ -178,10 +178,13 @@ func (t *Trainer) runTask(ctx context.Context, previousID string) (string, error
 	case task.State == agent.TaskFinished:
 		return task.ID, nil
 	case task.ID == t.task.ID:
-	case t.isTimed && t.isConfirmed && task.Sequence == t.task.Sequence+1 && len(t.deferredTasks) < deferredTaskLimit:
-		previous := t.task
-		t.group.Go(func() { _ = t.checkVersion(ctx, task, previous.Version) }) // A later version may have replaced the file.
-		t.deferredTasks, t.task, t.isConfirmed = append(t.deferredTasks, previous), *task, false
+	case t.isTimed && (t.task.ID == "" || (t.isConfirmed && task.Sequence == t.task.Sequence+1 && len(t.deferredTasks) < deferredTaskLimit)):
+		previousVersion := t.task.Version
+		t.group.Go(func() { _ = t.checkVersion(ctx, task, previousVersion) }) // A later version may have replaced the file.
+		if t.isConfirmed {
+			t.deferredTasks = append(t.deferredTasks, t.task)
+		}
+		t.task, t.isConfirmed = *task, false
 	default:
 		if err := t.checkTask(ctx, task); err != nil {
 			return "", err
