@@ -8,10 +8,10 @@ import (
 	"slices"
 
 	"sparsemerge/internal/coordinator/mergepool"
+	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/placement"
-	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/screening"
 	"sparsemerge/internal/merging"
 )
@@ -30,7 +30,7 @@ type screener struct {
 func (s *screener) screenMembers(ctx context.Context) error {
 	var command *round.Screen
 	var memberCount, minimumUpdates int
-	var availableMembers []uint32
+	var senders []uint32
 	var updates []screening.Update
 	var request merging.MeasureRequest
 	s.run.readRun(func(state *round.State, run *round.Run) {
@@ -43,11 +43,8 @@ func (s *screener) screenMembers(ctx context.Context) error {
 			if run.AdmitsMember(member) && !command.State.IsWeightLimited(member.ID) {
 				memberCount++
 			}
-			if run.AdmitsMember(member) || (member.State == protocol.MemberActive && run.Participants[member.ID].IsAway) {
-				availableMembers = append(availableMembers, member.ID)
-			}
 		}
-		_, minimumUpdates = run.Settings.ComputeQuorum(len(availableMembers))
+		senders, minimumUpdates = policy.ListExpectedSenders(state, run)
 		request.ParameterCount, request.Directory = run.ParameterCount, state.Stores
 		request.Updates = slices.DeleteFunc(run.ListPayloads(command.Version), func(payload placement.Payload) bool { return payload.Round != command.Version })
 		for _, payload := range request.Updates {
@@ -84,7 +81,7 @@ func (s *screener) screenMembers(ctx context.Context) error {
 		}
 	}
 	if len(command.Reasons) > 0 { // A limit that leaves fewer than minimumUpdates full weights would only empty rounds.
-		command.State = command.State.KeepFullWeights(availableMembers, minimumUpdates)
+		command.State = command.State.KeepFullWeights(senders, minimumUpdates)
 		maps.DeleteFunc(command.Reasons, func(member uint32, _ string) bool { return !command.State.IsWeightLimited(member) })
 	}
 	_, err = s.log.executeCommand(ctx, &round.Command{Screen: command})

@@ -65,7 +65,10 @@ func RunChecks(ctx context.Context, directory, experiment string) []Finding {
 		})
 	}
 	group.Wait()
-	answerIndex := slices.IndexFunc(failures, protocol.IsConclusive)
+	answerIndex := slices.IndexFunc(views, func(view client.View) bool { return !view.Run.IsZero() }) // Another replica may lag.
+	if answerIndex < 0 {
+		answerIndex = slices.IndexFunc(failures, protocol.IsConclusive)
+	}
 	var view client.View
 	if answerIndex >= 0 {
 		view = views[answerIndex]
@@ -96,10 +99,10 @@ func RunChecks(ctx context.Context, directory, experiment string) []Finding {
 		if findings = append(findings, finding); err == nil {
 			findings = append(findings, checkRunPolicy(directory, loaded, view, encoded))
 		}
-	} else if experiment != "" {
+	} else if experiment != "" && failures[answerIndex] == nil {
 		findings = append(findings, Finding{
-			Check: "run", Severity: SeverityWarning, Detail: fmt.Sprintf("this member is in no experiment %q; its experiments are %q", experiment, view.Experiments),
-			Fix: "correct --run, or wait until the operator creates it",
+			Check: "experiment", Severity: SeverityFailure, Detail: fmt.Sprintf("this member is in no experiment %q; its experiments are %q", experiment, view.Experiments),
+			Fix: "correct --run, or start again once the operator has created it",
 		})
 	}
 	return append(findings, checkState(directory, view), checkDisk(directory, experiment, specification))

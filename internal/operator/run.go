@@ -149,6 +149,12 @@ func (o *Operator) ContinueRun(ctx context.Context, previous protocol.RunID, sta
 			return id, source, err
 		}
 	}
+	if start.Objective != "" {
+		specification, _, err := o.Client.GetSpecification(ctx, previous)
+		if err := cmp.Or(err, specification.SetObjective(start.Objective)); err != nil {
+			return id, source, err
+		}
+	}
 	o.RecordContinuation(request.GetExperiment(), previous)
 	if err := o.Client.ControlRun(ctx, previous, protocol.ActionStop); err != nil {
 		return id, source, err

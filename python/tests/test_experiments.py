@@ -48,6 +48,18 @@ def test_experiment_trains_beside_production_with_its_exclusions_and_keeps_its_o
     assert consortium.run_command("status", "--run=trial")["members"][0]["token_count"] > 0
 
 
+def test_trainer_refuses_an_unknown_experiment_and_creates_no_directory(consortium, base_directory, tmp_path):
+    directory, tokenizer = consortium.enroll_member("firm"), AutoTokenizer.from_pretrained(base_directory)
+    sparsemerge.save_initial_adapter(create_model(base_directory), tokenizer, tmp_path / "initial", calibrate=False)
+    consortium.create_run(tmp_path / "initial", "--experiment=trial", rounds=1)
+    data_path = tmp_path / "data"
+    data_path.mkdir()
+    (data_path / "lease.txt").write_text("The tenant pays the rent monthly. " * 40)
+    assert consortium.start_trainer("firm", data_path, "--run=trail").wait(TIMEOUT_SECONDS) == 1
+    assert 'no experiment "trail"; its experiments are ["trial"]' in consortium.read_log("firm")
+    assert not (directory / "experiments").exists()
+
+
 def test_operator_learns_that_a_trainer_has_found_no_data(consortium, base_directory, tmp_path):
     consortium.enroll_member("firm")
     tokenizer = AutoTokenizer.from_pretrained(base_directory)

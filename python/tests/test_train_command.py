@@ -178,6 +178,17 @@ def test_run_continues_with_documents_and_conversations(consortium, adapter_dire
         assert json.loads((directory / "sparsemerge.json").read_text())["objective"] == "text+chat"
 
 
+def test_continuation_with_conversations_needs_a_chat_template(consortium, base_directory, tmp_path):
+    tokenizer = AutoTokenizer.from_pretrained(base_directory)
+    tokenizer.chat_template = None
+    sparsemerge.save_initial_adapter(create_model(base_directory), tokenizer, tmp_path / "initial", calibrate=False)
+    consortium.create_run(tmp_path / "initial", rounds=1)
+    with pytest.raises(AssertionError, match="has no chat template"):
+        consortium.run_command("run", "continue", "--objective=text+chat")
+    assert [run["state"] for run in consortium.run_command("run", "list")] == ["waiting"]
+    consortium.run_command("run", "continue", "--objective=text+completion")
+
+
 def test_two_processes_train_chat_records_on_a_4_bit_base_as_one_member(consortium, base_directory, tmp_path):
     write_conversations(tmp_path / "data")
     tokenizer = AutoTokenizer.from_pretrained(base_directory)

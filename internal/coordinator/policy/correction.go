@@ -6,10 +6,33 @@ import (
 	"slices"
 
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
 )
 
 // refinementAttemptCount is the number of coarse rounds after which a finer step has evidently not helped.
 const refinementAttemptCount = 2
+
+// silentRoundCount is the number of consecutive missed rounds after which no update is expected from a member.
+const silentRoundCount = 3
+
+// ListExpectedSenders returns the members of which minimumUpdates must keep their full weight. As in PlanCorrection, it
+// omits the silent and away members only while those are a minority.
+func ListExpectedSenders(state *round.State, run *round.Run) (senders []uint32, minimumUpdates int) {
+	var available []uint32
+	for _, member := range state.Members {
+		participant := run.Participants[member.ID]
+		if run.AdmitsMember(member) || (member.State == protocol.MemberActive && participant.IsAway) {
+			available = append(available, member.ID)
+		}
+		if run.AdmitsMember(member) && participant.MissedStreak < silentRoundCount {
+			senders = append(senders, member.ID)
+		}
+	}
+	if _, minimumUpdates = run.Settings.ComputeQuorum(len(available)); 2*len(senders) <= len(available) {
+		return available, minimumUpdates
+	}
+	return senders, minimumUpdates
+}
 
 // PlanCorrection examines the closed round of run, if that is empty. A sender is a member whose update came from a residual
 // that is not zero. If minimum_updates senders have no weight limit, the step was too coarse. If they are fewer, or a finer

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/testbed/knownbug"
 )
@@ -88,6 +89,43 @@ func TestAnEmptyRoundOfAMajorityEndsOnlyTheLimitsThatTheMinimumNeeds(t *testing.
 	for range 3 {
 		require.True(t, s.runRound())
 	}
+}
+
+// renewLimits commits what the leader's screening does after new evidence against members.
+func (s *simulatedRun) renewLimits(members ...uint32) {
+	s.limitWeights(members...)
+	evidence := s.run.Screening.State.KeepFullWeights(policy.ListExpectedSenders(s.state, s.run))
+	s.state.ApplyCommand(&round.Command{Screen: &round.Screen{Revision: s.run.Screening.Revision, State: evidence}})
+}
+
+func TestNoLimitStartsThatASilentMinorityWouldHaveToReplace(t *testing.T) {
+	s := newSimulatedRun(t, 1, 7)
+	s.setSenders(1, 2, 3, 4)
+	require.Equal(t, 4, s.openRound().Descriptor.MinimumUpdates)
+	for range 3 {
+		require.True(t, s.runRound())
+	}
+	for range 10 {
+		s.renewLimits(1)
+		require.True(t, s.runRound())
+	}
+	s.setSenders(1, 2, 3, 4, 5)
+	require.True(t, s.runRound())
+	s.renewLimits(1)
+	require.True(t, s.runRound())
+	require.Equal(t, []uint32{1}, s.listLimitedRoster(), "member 5 replaces it")
+}
+
+func TestLimitsStartWhileMostMembersAreSilent(t *testing.T) {
+	s := newSimulatedRun(t, 1, 13)
+	s.setSenders(1, 2, 3, 4, 5, 6)
+	s.openRound()
+	for range 3 {
+		require.True(t, s.runRound())
+	}
+	s.renewLimits(1, 2, 3)
+	s.runRound()
+	require.Equal(t, []uint32{1, 2, 3}, s.listLimitedRoster())
 }
 
 // refineStep lets 4 of 13 members send empty updates while the others pause, and returns the step before the pause.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"strings"
 )
 
 // DefaultObjective is what trainers train in a run that declares none.
@@ -47,14 +48,19 @@ func (s Subject) FormatBaseModel() string {
 	return s.BaseModel + "@" + s.Revision
 }
 
-// SetObjective replaces the objective among the trainer settings, and keeps the others.
+// SetObjective replaces the objective among the trainer settings, and keeps the others. It refuses "chat" if they state
+// that the base model has no chat template, which those of release 0.5.0 do not.
 func (s *Specification) SetObjective(objective string) (err error) {
 	fields := map[string]any{"format_version": 2} // the first version of sparsemerge.json that has an objective
 	var stored map[string]json.RawMessage
+	var baseConfig map[string]any
 	if len(s.Trainer) > 0 {
 		if err := json.Unmarshal(s.Trainer, &stored); err != nil {
 			return fmt.Errorf("decode the trainer settings: %w", err)
 		}
+	}
+	if json.Unmarshal(stored["base_model_config"], &baseConfig) == nil && baseConfig["has_chat_template"] == false && strings.Contains(objective, "chat") {
+		return fmt.Errorf("the objective is %q, but the run's base model has no chat template; use \"completion\" in place of \"chat\"", objective)
 	}
 	for key, value := range stored {
 		if key != "format_version" || string(value) != "1" {

@@ -28,7 +28,7 @@ REPORTED_RETRY_SECONDS = 1.0
 # An own agent without a socket is restarted after this timeout, which then doubles so that a slow start can finish.
 MISSING_SOCKET_SECONDS = 10.0
 # Failures of these checks need a person at this machine. All others, such as an outage, can end by themselves.
-LOCAL_CHECKS = ("identity", "permissions", "state", "disk")
+LOCAL_CHECKS = ("identity", "permissions", "experiment", "state", "disk")
 
 
 def run_preflight(member_directory: Path, experiment: str = "") -> None:

@@ -7,7 +7,7 @@ import logging
 import os
 from pathlib import Path
 
-from sparsemerge.agent.connection import acquire_trainer_lock
+from sparsemerge.agent.connection import acquire_trainer_lock, run_preflight
 from sparsemerge.agent.proxy import use_member_proxy
 from sparsemerge.agent.send_barrier import SendBarrier
 from sparsemerge.commands.corpus_monitor import CorpusMonitor, monitor_corpus
@@ -24,7 +24,7 @@ from sparsemerge.errors import (
 )
 from sparsemerge.privacy.budget import Budget
 from sparsemerge.privacy.ledger import lock_ledger, release_unknown_budget, store_own_budget
-from sparsemerge.run_directory import create_run_directory, is_member_directory
+from sparsemerge.run_directory import create_run_directory, get_run_directory, is_member_directory
 
 logger = logging.getLogger("sparsemerge.commands.train")  # __name__ is "__main__" under torchrun.
 
@@ -125,6 +125,8 @@ def run_trainer() -> None:
         run_scan(arguments)
         return
     use_member_proxy(arguments.directory)
+    if arguments.experiment and not get_run_directory(arguments.directory, arguments.experiment).exists():
+        run_preflight(arguments.directory, arguments.experiment)  # A mistyped name must not leave a directory.
     run_directory = create_run_directory(arguments.directory, arguments.experiment)
     barrier = SendBarrier(run_directory)
     is_main_process = os.environ.get("RANK", "0") == "0"

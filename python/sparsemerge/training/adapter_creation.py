@@ -61,7 +61,8 @@ def create_settings(model: PeftModel, tokenizer: PreTrainedTokenizerBase, choice
         choices,
         tokenizer_digest=compute_tokenizer_digest(tokenizer, has_chat),
         base_model_samples=samples,
-        base_model_config=select_output_settings(model),
+        # For `run continue --objective`. Trainers of 0.5.0 ignore an unknown key here, but refuse an unknown field.
+        base_model_config=select_output_settings(model) | {"has_chat_template": bool(tokenizer.chat_template)},
         probe_tokens=create_probe_tokens(model, tokenizer, choices.sequence_length),
     )
 
