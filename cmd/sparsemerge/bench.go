@@ -15,6 +15,7 @@ import (
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/testbed/bench"
+	"sparsemerge/internal/testbed/loadgen"
 	"sparsemerge/internal/testbed/wan"
 )
 
@@ -194,11 +195,13 @@ func printBenchReport(output io.Writer, report bench.Report) {
 	if report.FailoverMaxSeconds != nil {
 		fmt.Fprintf(output, "Faults\t%d\nLongest failover\t%.2f s\n", report.FaultCount, *report.FailoverMaxSeconds)
 	}
-	fmt.Fprint(output, "\nSTAGE\tCOUNT\tMEDIAN (s)\tP99 (s)\tMAX (s)\n")
-	for _, name := range slices.Sorted(maps.Keys(report.Stages)) {
-		stage := report.Stages[name]
-		fmt.Fprintf(output, "%s\t%d\t%.3f\t%.3f\t%.3f\n", name, stage.Count, stage.Median, stage.P99, stage.Max)
+	fmt.Fprint(output, "\nSINCE THE LAST VERSION\tHALF (s)\t90% (s)\tLAST (s)\tITS LINK (Mbit/s)\n")
+	for _, name := range loadgen.PhaseNames {
+		phase := report.Phases[name]
+		fmt.Fprintf(output, "%s\t%.2f\t%.2f\t%.2f\t%.0f\n", name, phase.Half, phase.P90, phase.Last, phase.LastLinkMbit)
 	}
+	printStages(output, "STAGE", report.Stages)
+	printStages(output, "SERVERS' STAGE", report.ServerStages)
 	if report.FaultCount > 0 {
 		fmt.Fprint(output, "\nFAULT\tLONGEST ROUND/MEDIAN\tSAVED BYTES/HEALTHY\tPAUSE (s)\tROUNDS (s)\n")
 	}
@@ -206,11 +209,20 @@ func printBenchReport(output io.Writer, report bench.Report) {
 		fault := report.Faults[name]
 		fmt.Fprintf(output, "%s\t%.2f\t%.2f\t%.2f\t%.1f\n", name, fault.LongestRoundToMedian, fault.SavedBytesToHealthy, fault.PauseMaxSeconds, fault.RoundSeconds)
 	}
-	fmt.Fprint(output, "\nSERVER, PER ROUND\tIN (MB)\tOUT (MB)\tFSYNCED (MB)\tCPU (s)\tPEAK (MB)\n")
-	roundCount := float64(max(1, report.RoundsPublished))
+	fmt.Fprint(output, "\nSERVER, PER ROUND\tIN (MB)\tOUT (MB)\tFSYNCED (MB)\tCPU (s)\tPEAK (MB)\tCOMPUTING (%)\tSENDING (Mbit/s)\tIN FSYNC (%)\tSTOLEN (%)\n")
+	roundCount, percent := float64(max(1, report.RoundsPublished)), 100/report.WallSeconds
 	for _, name := range slices.Sorted(maps.Keys(report.Servers)) {
 		server := report.Servers[name]
-		fmt.Fprintf(output, "%s\t%.0f\t%.0f\t%.0f\t%.1f\t%d\n", name, float64(server.ReceivedBytes)/1e6/roundCount, float64(server.SentBytes)/1e6/roundCount,
-			float64(server.FsyncedBytes)/1e6/roundCount, server.CPUSeconds/roundCount, server.PeakResidentBytes/1e6)
+		fmt.Fprintf(output, "%s\t%.0f\t%.0f\t%.0f\t%.1f\t%d\t%.0f\t%.0f\t%.0f\t%.0f\n", name, float64(server.ReceivedBytes)/1e6/roundCount, float64(server.SentBytes)/1e6/roundCount,
+			float64(server.FsyncedBytes)/1e6/roundCount, server.CPUSeconds/roundCount, server.PeakResidentBytes/1e6, percent*server.CPUSeconds/float64(max(1, server.ThreadCount)),
+			8e-6*float64(server.SentBytes)/report.WallSeconds, percent*server.FsyncSeconds, percent*server.StealSeconds)
+	}
+}
+
+func printStages(output io.Writer, heading string, stages map[string]loadgen.Distribution) {
+	fmt.Fprintf(output, "\n%s\tCOUNT\tMEDIAN (s)\tP90 (s)\tP99 (s)\tMAX (s)\n", heading)
+	for _, name := range slices.Sorted(maps.Keys(stages)) {
+		stage := stages[name]
+		fmt.Fprintf(output, "%s\t%d\t%.3f\t%.3f\t%.3f\t%.3f\n", name, stage.Count, stage.Median, stage.P90, stage.P99, stage.Max)
 	}
 }

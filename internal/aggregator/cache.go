@@ -16,6 +16,7 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/platform/monitoring"
 )
 
 const (
@@ -68,7 +69,7 @@ func (c *downloadCache) applyReply(previous shard.CacheState, reply shard.Heartb
 			if err := c.fillBlob(*index); err != nil {
 				c.config.Logger.Warn("the cache could not fetch the newest blob", "error", err)
 			} else {
-				c.config.Logger.Info("cache filled", "bytes", index.Size, "seconds", time.Since(startTime).Seconds())
+				c.config.Logger.Info("cache filled", "bytes", index.Size, "seconds", monitoring.ObservePhase("cache_fill", startTime).Sub(startTime).Seconds())
 			}
 		}()
 	}

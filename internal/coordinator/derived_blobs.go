@@ -17,6 +17,7 @@ import (
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
+	"sparsemerge/internal/platform/monitoring"
 	"sparsemerge/internal/replica"
 )
 
@@ -170,7 +171,7 @@ func (f *versionFollower) advanceWeights(ctx context.Context, parameterCount int
 	for index, buildError := range buildErrors {
 		kind := due[index]
 		buildError = errors.Join(buildError, kind.built.syncs.Wait())
-		if kind.built.proposeAt = time.Now().Add(2*time.Since(start) + minimumProposalDelay); buildError != nil {
+		if kind.built.proposeAt = monitoring.ObservePhase("derived_blobs", start).Add(2*time.Since(start) + minimumProposalDelay); buildError != nil {
 			kind.built.releaseBlobs()
 			kind.built, err = nil, fmt.Errorf("store a checkpoint or keyframe of version %d: %w", version, buildError)
 		}

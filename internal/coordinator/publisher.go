@@ -15,6 +15,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/learning/recipe"
+	"sparsemerge/internal/platform/monitoring"
 	"sparsemerge/internal/replica"
 )
 
@@ -117,7 +118,7 @@ func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound)
 	p.prepared = nil
 	p.logger.Info("published version", "version", command.Round, "saved_count", command.Publication.SavedCount,
 		"delta_bytes", command.Delta.Size, "preview_bytes", command.Publication.PreviewBytes, "scale", command.Publication.Scale, "merge_seconds", command.Publication.MergeSeconds,
-		"prepare_seconds", prepareTime.Seconds(), "commit_seconds", time.Since(start).Seconds())
+		"prepare_seconds", prepareTime.Seconds(), "commit_seconds", monitoring.ObservePhase("version_commit", start).Sub(start).Seconds())
 	return nil
 }
 
@@ -136,7 +137,7 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 		if merged, err = p.merger.MergeJob(ctx, current.job); err != nil {
 			return nil, err
 		}
-		command.Publication.MergeSeconds = time.Since(start).Seconds()
+		command.Publication.MergeSeconds = monitoring.ObservePhase("merge", start).Sub(start).Seconds()
 		current.outcome.SumNorm = math.Sqrt(merged.SquaredNorm)
 		manifest.Scale = recipe.ComputeRoundScale(current.outcome)
 		deltaNorm := float64(manifest.GetFactor()) * current.outcome.SumNorm
@@ -168,6 +169,7 @@ func (p *publisher) applySums(ctx context.Context, prepared *publication, sums [
 	if err != nil {
 		return err
 	}
+	startTime := time.Now()
 	delta, err := codec.EncodeDelta(partitioning, sums)
 	if err != nil {
 		return err
@@ -176,6 +178,7 @@ func (p *publisher) applySums(ctx context.Context, prepared *publication, sums [
 	if manifest.Delta, err = distribute(delta); err != nil {
 		return err
 	}
+	defer monitoring.ObservePhase("preview_encoding", monitoring.ObservePhase("delta_encoding", startTime))
 	advance, err := p.weights.addSums(ctx, *manifest, sums, previousGrids)
 	if manifest.Weights, manifest.Preview.Weights = advance.Weights, advance.PreviewWeights; err == nil && !manifest.Preview.IsZero() {
 		manifest.Preview.Difference, err = distribute(bytes.Join(advance.Difference, nil))

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/httpserver"
+	"sparsemerge/internal/platform/monitoring"
 )
 
 const (
@@ -129,6 +131,8 @@ func (r *reception) runSteps(ctx context.Context) (placement.Admission, error) {
 			return admission, err
 		}
 	}
+	defer monitoring.ObservePhase("receipt", cmp.Or(r.endTime, time.Now()))
+	validationEnd := time.Now()
 	if slots == nil {
 		_ = r.intake.completeSlots.Acquire(context.Background(), 1) // It fails only if the context ends.
 		slots = r.intake.completeSlots
@@ -143,6 +147,7 @@ func (r *reception) runSteps(ctx context.Context) (placement.Admission, error) {
 	if r.upload.Stores, r.upload.Confirmations, err = copies.waitForMajority(ctx, r.upload.Digest); err != nil {
 		return admission, err
 	}
+	defer monitoring.ObservePhase("save", monitoring.ObservePhase("copies", validationEnd))
 	closeCopies() // A pending update waits without its content.
 	return r.askCoordinator(ctx)
 }
@@ -186,6 +191,7 @@ func (r *reception) receivePayload(spool *spool, terms placement.Terms) error {
 	}
 	r.intake.validations <- struct{}{}
 	defer func() { <-r.intake.validations }()
+	defer monitoring.ObservePhase("validation", monitoring.ObservePhase("validation_queue", r.endTime))
 	if weight := min(spool.size, validationBudget); spool.file != nil {
 		_ = r.intake.validationBytes.Acquire(context.Background(), weight) // It fails only if the context ends.
 		defer r.intake.validationBytes.Release(weight)

@@ -13,6 +13,7 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/platform/monitoring"
 	"sparsemerge/internal/platform/wait"
 )
 
@@ -115,11 +116,13 @@ func (m *merge) startSession(s *session) {
 			return
 		}
 		switch s.endTime, s.err = time.Now(), err; {
+		case err == nil:
+			monitoring.ObservePhase("aggregator_sums", m.closeTime)
 		case errors.Is(err, codec.ErrMalformed) && s.address != localAddress:
 			m.pool.excludeAggregator(s.address, fmt.Sprintf("it returned malformed sums for %s (%v)", m.jobID, err))
 		case errors.Is(err, codec.ErrMalformed) && !s.isFinal: // A store has sent a wrong slice.
 			m.endPass()
-		case err != nil && s.address == localAddress:
+		case s.address == localAddress:
 			m.cancel(err)
 		}
 	}()

@@ -145,6 +145,8 @@ var SyncObserver func(path string)
 
 // SyncOpenFile calls fsync. Use it instead of os.File.Sync, so that package durabletest detects a missing call.
 func SyncOpenFile(file *os.File) error {
+	addSyncCalls(1)
+	defer addSyncCalls(-1)
 	if SyncObserver != nil {
 		SyncObserver(file.Name())
 	}

@@ -29,8 +29,10 @@ func NewHandler(credentials *identity.Credentials, additional ...prometheus.Coll
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		newGaugeFunc("peak_resident_memory_bytes", "Largest resident memory size since the process started.", getPeakMemory),
-		prometheus.NewCounterFunc(prometheus.CounterOpts{Namespace: Namespace, Name: "fsynced_bytes_total", Help: "Bytes of files that were passed to fsync."},
-			func() float64 { return float64(durable.GetSyncedBytes()) }),
+		newCounterFunc("fsynced_bytes_total", "Bytes of files that were passed to fsync.", func() float64 { return float64(durable.GetSyncedBytes()) }),
+		newCounterFunc("fsync_seconds_total", "Time in which at least one fsync was in progress.", func() float64 { return durable.GetSyncTime().Seconds() }),
+		newCounterFunc("steal_seconds_total", "Time that the hypervisor has withheld from the average core.", getStealSeconds),
+		phaseDurations,
 		newGaugeFunc("certificate_expiry_timestamp_seconds", "End of the validity of the node's certificate.",
 			func() float64 { return float64(credentials.GetExpiry().Unix()) }),
 	)
@@ -40,6 +42,20 @@ func NewHandler(credentials *identity.Credentials, additional ...prometheus.Coll
 
 func newGaugeFunc(name, help string, getValue func() float64) prometheus.Collector {
 	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: Namespace, Name: name, Help: help}, getValue)
+}
+
+func newCounterFunc(name, help string, getValue func() float64) prometheus.Collector {
+	return prometheus.NewCounterFunc(prometheus.CounterOpts{Namespace: Namespace, Name: name, Help: help}, getValue)
+}
+
+// getStealSeconds returns 0 except on Linux.
+func getStealSeconds() float64 {
+	system, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	statistics, _ := system.Stat() // statistics is zero on failure.
+	return statistics.CPUTotal.Steal / float64(max(1, len(statistics.CPU)))
 }
 
 // getPeakMemory returns the peak resident size in bytes, or 0 if it is unknown.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/monitoring"
 	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/replica/consensus"
 )
@@ -33,6 +34,7 @@ func (t *Transport) downloadBlob(session context.Context, source *peer, fetch co
 		return err
 	}
 	defer t.rangeSlots.Release(1)
+	defer monitoring.ObservePhase("blob_fetch", time.Now())
 	name, first, size := fetch.Digest, []byte(nil), fetch.Size
 	if size <= rangeSize || source.id != fetch.Source { // With a known size, all ranges start a round trip sooner.
 		if first, size, err = t.readRange(ctx, source, name, 0); err != nil {

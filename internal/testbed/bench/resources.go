@@ -34,6 +34,8 @@ type ResourceReport struct {
 
 	Machine MachineReport          `json:"machine"`
 	Servers map[string]ServerUsage `json:"servers"`
+	// ServerStages has the servers' own steps, each within 12%.
+	ServerStages map[string]loadgen.Distribution `json:"server_stages"`
 	// Usage has the maxima over the servers in consecutive intervals of the benchmark.
 	Usage []Usage `json:"usage,omitempty"`
 }
@@ -46,6 +48,10 @@ type ServerUsage struct {
 	ReceivedBytes int64 `json:"received_bytes,omitempty"`
 	SentBytes     int64 `json:"sent_bytes,omitempty"`
 	FsyncedBytes  int64 `json:"fsynced_bytes"`
+	// FsyncSeconds is the time with an fsync in progress, and StealSeconds what the hypervisor has withheld from each core.
+	FsyncSeconds float64 `json:"fsync_seconds"`
+	StealSeconds float64 `json:"steal_seconds"`
+	ThreadCount  int     `json:"thread_count"`
 }
 
 // Usage is the largest memory and disk use of any server up to a version. DiskBytes is 0 for a cluster that was given.
@@ -63,6 +69,13 @@ type processMetrics struct {
 	startTime     float64
 	residentBytes int64
 	ServerUsage
+	stageCounts map[stageBucket]int
+}
+
+// stageBucket names the steps of one kind that took about that many seconds.
+type stageBucket struct {
+	stage   string
+	seconds float32
 }
 
 // sampler reads the servers' metrics periodically. A killed server's last CPU use, since its last sample, is lost.
@@ -72,14 +85,16 @@ type sampler struct {
 	startUsage machineUsage
 	stop       func()
 
-	mutex    sync.Mutex
-	previous map[string]processMetrics
-	servers  map[string]ServerUsage
-	samples  []Usage
+	mutex        sync.Mutex
+	previous     map[string]processMetrics
+	servers      map[string]ServerUsage
+	samples      []Usage
+	stageSamples map[string][]float32
 }
 
 func startSampler(ctx context.Context, session *Session) *sampler {
 	s := &sampler{session: session, startTime: time.Now(), startUsage: readMachineUsage(), previous: map[string]processMetrics{}, servers: map[string]ServerUsage{}}
+	s.stageSamples = map[string][]float32{}
 	s.takeSample(ctx)
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var group sync.WaitGroup
@@ -114,8 +129,15 @@ func (s *sampler) takeSample(ctx context.Context) {
 			server := s.servers[node.Name]
 			if previous, found := s.previous[node.Name]; found {
 				if previous.startTime != metrics.startTime { // The namespace's counters outlive the process.
-					previous.CPUSeconds, previous.FsyncedBytes = 0, 0
+					previous.CPUSeconds, previous.FsyncedBytes, previous.FsyncSeconds, previous.stageCounts = 0, 0, 0, nil
 				}
+				for bucket, count := range metrics.stageCounts {
+					for range count - previous.stageCounts[bucket] {
+						s.stageSamples[bucket.stage] = append(s.stageSamples[bucket.stage], bucket.seconds)
+					}
+				}
+				server.FsyncSeconds += metrics.FsyncSeconds - previous.FsyncSeconds
+				server.StealSeconds += max(0, metrics.StealSeconds-previous.StealSeconds)
 				server.CPUSeconds += metrics.CPUSeconds - previous.CPUSeconds
 				server.FsyncedBytes += metrics.FsyncedBytes - previous.FsyncedBytes
 				if s.session.Cluster == nil || s.session.options.Network != nil {
@@ -123,7 +145,7 @@ func (s *sampler) takeSample(ctx context.Context) {
 					server.SentBytes += max(0, metrics.SentBytes-previous.SentBytes)
 				}
 			}
-			server.PeakResidentBytes = max(server.PeakResidentBytes, metrics.PeakResidentBytes)
+			server.PeakResidentBytes, server.ThreadCount = max(server.PeakResidentBytes, metrics.PeakResidentBytes), metrics.ThreadCount
 			s.previous[node.Name], s.servers[node.Name] = metrics, server
 			usage.ResidentBytes = max(usage.ResidentBytes, metrics.residentBytes)
 		})
@@ -165,11 +187,21 @@ func (s *sampler) readMetrics(ctx context.Context, node provision.Node) (metrics
 		}
 		return value
 	}
+	stageCounts := map[stageBucket]int{}
+	for _, histogram := range families["sparsemerge_phase_duration_seconds"].GetMetric() {
+		lowerBound, lowerCount := 0.0, 0
+		for _, bucket := range histogram.GetHistogram().GetBucket() {
+			bound, count := min(bucket.GetUpperBound(), 2*lowerBound+1), int(bucket.GetCumulativeCount()) // The last bound is infinite.
+			stageCounts[stageBucket{histogram.GetLabel()[0].GetValue(), float32(lowerBound+bound) / 2}] = count - lowerCount
+			lowerBound, lowerCount = bound, count
+		}
+	}
 	return processMetrics{getValue("process_start_time_seconds"), int64(getValue("process_resident_memory_bytes")), ServerUsage{
 		CPUSeconds: getValue("process_cpu_seconds_total"), PeakResidentBytes: int64(getValue("sparsemerge_peak_resident_memory_bytes")),
 		ReceivedBytes: int64(getValue("process_network_receive_bytes_total")), SentBytes: int64(getValue("process_network_transmit_bytes_total")),
-		FsyncedBytes: int64(getValue("sparsemerge_fsynced_bytes_total")),
-	}}, err
+		FsyncedBytes: int64(getValue("sparsemerge_fsynced_bytes_total")), FsyncSeconds: getValue("sparsemerge_fsync_seconds_total"),
+		StealSeconds: getValue("sparsemerge_steal_seconds_total"), ThreadCount: int(getValue("go_sched_gomaxprocs_threads")),
+	}, stageCounts}, err
 }
 
 // measureDirectory returns the size of the files below directory. It skips files that are deleted meanwhile.
@@ -189,7 +221,10 @@ func measureDirectory(directory string) (size int64) {
 func (s *sampler) buildReport(ctx context.Context, workload loadgen.Report) ResourceReport {
 	s.stop()
 	s.takeSample(ctx)
-	report := ResourceReport{Servers: s.servers, WallSeconds: time.Since(s.startTime).Seconds()}
+	report := ResourceReport{Servers: s.servers, WallSeconds: time.Since(s.startTime).Seconds(), ServerStages: map[string]loadgen.Distribution{}}
+	for stage, samples := range s.stageSamples {
+		report.ServerStages[stage] = loadgen.SummarizeSamples(samples)
+	}
 	report.Machine = buildMachineReport(s.session.options, s.startUsage, report.WallSeconds)
 	for _, node := range s.session.Operator.ListNodes() {
 		server, found := s.servers[node.Name]

@@ -74,6 +74,8 @@ type upload struct {
 	submission *history.Submission
 }
 
+func (m *member) getLinkMbit() float64 { return m.workload.config.GetMemberLink(m.index).Mbit }
+
 // readView reads a view through reader and records it.
 func (w *Workload) readView(ctx context.Context, reader *client.Client, tag string, readiness protocol.Readiness) (client.View, error) {
 	read := w.Checker.BeginRead()
@@ -168,7 +170,7 @@ func (m *member) sendTimedUpload(ctx context.Context, update *upload) (transferT
 		recorder.abandonUpload(update)
 		return 0, err
 	}
-	recorder.endUpload(update, result.Receipt.Outcome, sentTime.Load(), sentBytes.Load())
+	recorder.endUpload(update, result.Receipt.Outcome, sentTime.Load(), sentBytes.Load(), m.getLinkMbit())
 	if m.firstUpload == nil && m.index < resenderCount {
 		m.firstUpload = update
 	}
@@ -195,7 +197,7 @@ func (m *member) downloadVersion(ctx context.Context, version uint32) error {
 		m.heldVersion.Store(m.version)
 		m.changes.NotifySubscribers()
 	}
-	m.workload.recorder.recordDownload(version, time.Since(startTime), m.model != nil)
+	m.workload.recorder.recordDownload(version, startTime, m.model != nil, m.getLinkMbit())
 	return nil
 }
 

@@ -56,6 +56,9 @@ type timeline struct {
 	opened, quorumTrained, closed time.Time
 	// target is the time from the opening until every upload should be complete.
 	target time.Duration
+	// phaseEnds count from previousPublication.
+	previousPublication time.Time
+	phaseEnds           map[string][]phaseEnd
 }
 
 // recorder collects the measurements of a workload. All times are from the workload's clock.
@@ -116,7 +119,7 @@ func (r *recorder) addSample(stage string, duration time.Duration) {
 
 func (r *recorder) getTimeline(round uint32) *timeline {
 	if r.timelines[round] == nil {
-		r.timelines[round] = &timeline{}
+		r.timelines[round] = &timeline{phaseEnds: map[string][]phaseEnd{}}
 	}
 	return r.timelines[round]
 }
@@ -144,6 +147,7 @@ func (r *recorder) recordClose(round uint32) {
 	}
 	events := r.getTimeline(round)
 	r.closedRound, events.closed = round, time.Now()
+	r.addPhaseEnd(round, phaseClose, events.closed, 0)
 	if events.target > 0 {
 		r.maximumRoundRatio = max(r.maximumRoundRatio, events.closed.Sub(events.opened).Seconds()/events.target.Seconds())
 	}
@@ -165,6 +169,8 @@ func (r *recorder) recordView(view client.View) {
 			r.addSample(stageRound, duration)
 		}
 		r.version, r.publicationTime = view.Version, time.Now()
+		r.addPhaseEnd(r.version, phasePublication, r.publicationTime, 0)
+		r.getTimeline(r.version + 1).previousPublication = r.publicationTime
 	}
 	if view.Round != nil {
 		events := r.getTimeline(view.Round.Round)
@@ -248,7 +254,7 @@ func (r *recorder) hasUploadBefore(cutoff time.Time) bool {
 }
 
 // endUpload records a reply. sentTime is nil if the reply came before the last byte was sent.
-func (r *recorder) endUpload(update *upload, outcome protocol.Outcome, sentTime *time.Time, sentBytes int64) {
+func (r *recorder) endUpload(update *upload, outcome protocol.Outcome, sentTime *time.Time, sentBytes int64, linkMbit float64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.restartPause()
@@ -261,7 +267,10 @@ func (r *recorder) endUpload(update *upload, outcome protocol.Outcome, sentTime 
 	if sentTime != nil {
 		r.addSample(stageSend, sentTime.Sub(startTime))
 		r.addSample(stageAcknowledgement, time.Since(*sentTime))
+		r.addPhaseEnd(update.round, phaseUploadStart, startTime, linkMbit)
+		r.addPhaseEnd(update.round, phaseUploadEnd, *sentTime, linkMbit)
 		if outcome == protocol.OutcomeSaved {
+			r.addPhaseEnd(update.round, phaseReceipt, time.Now(), linkMbit)
 			r.addSample(stageSavedReply, time.Since(*sentTime))
 		}
 	}
@@ -303,10 +312,12 @@ func (r *recorder) recordFirstByte(version uint32) {
 	}
 }
 
-func (r *recorder) recordDownload(version uint32, duration time.Duration, isApplied bool) {
+func (r *recorder) recordDownload(version uint32, startTime time.Time, isApplied bool, linkMbit float64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if isApplied {
+	r.addPhaseEnd(version+1, phaseView, startTime, linkMbit)
+	r.addPhaseEnd(version+1, phaseDownload, time.Now(), linkMbit)
+	if duration := time.Since(startTime); isApplied {
 		r.addSample(stageApply, duration)
 	} else {
 		r.addSample(stageDownload, duration)

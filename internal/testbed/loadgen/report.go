@@ -33,6 +33,7 @@ type Report struct {
 
 	Counts     map[string]int          `json:"counts"`
 	Stages     map[string]Distribution `json:"stages"`
+	Phases     map[string]Phase        `json:"phases,omitempty"`
 	LastRounds []Round                 `json:"last_rounds,omitempty"`
 	Violations []history.Violation     `json:"violations,omitempty"`
 }
@@ -59,7 +60,7 @@ func SummarizeRounds(rounds []Round) RoundSummary {
 	for _, round := range rounds {
 		samples, seconds, savedBytes = append(samples, float32(round.Seconds)), seconds+round.Seconds, savedBytes+float64(round.SavedBytes)
 	}
-	return RoundSummary{summarizeSamples(samples), ComputeRatio(savedBytes, seconds)}
+	return RoundSummary{SummarizeSamples(samples), ComputeRatio(savedBytes, seconds)}
 }
 
 // ComputeRatio returns the rounded quotient, or 0 if divisor is 0.
@@ -74,22 +75,24 @@ func ComputeRatio(dividend, divisor float64) float64 {
 type Distribution struct {
 	Count  int     `json:"count"`
 	Median float64 `json:"median"`
+	P90    float64 `json:"p90"`
 	P99    float64 `json:"p99"`
 	Max    float64 `json:"max"`
 }
 
 func roundFigure(value float64) float64 { return math.Round(1e4*value) / 1e4 }
 
-func summarizeSamples(samples []float32) Distribution {
+// SummarizeSamples sorts samples.
+func SummarizeSamples(samples []float32) Distribution {
 	if len(samples) == 0 {
 		return Distribution{}
 	}
 	slices.Sort(samples)
-	getPercentile := func(percent int) float64 {
-		return roundFigure(float64(samples[(percent*len(samples)+99)/100-1]))
-	}
-	return Distribution{len(samples), getPercentile(50), getPercentile(99), getPercentile(100)}
+	getFigure := func(percent int) float64 { return roundFigure(float64(getPercentile(samples, percent))) }
+	return Distribution{len(samples), getFigure(50), getFigure(90), getFigure(99), getFigure(100)}
 }
+
+func getPercentile[T any](sorted []T, percent int) T { return sorted[(percent*len(sorted)+99)/100-1] }
 
 // GetUploadCount returns the number of updates that got a receipt.
 func (r Report) GetUploadCount() int { return r.Counts[countSaved] + r.Counts[countStale] }
@@ -102,15 +105,15 @@ func (w *Workload) BuildReport() Report {
 	r := w.recorder
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	deltaSizes := summarizeSamples(r.deltaSizes)
+	deltaSizes := SummarizeSamples(r.deltaSizes)
 	report := Report{
 		RoundsPublished: r.roundCount, UploadBytesMax: r.maximumUploadSize, DownloadBytesMedian: int64(deltaSizes.Median),
 		PauseMaxSeconds: r.overallLongestPause.Seconds(), ShardImbalance: r.imbalance, InclusionRateMin: 1, LongestMissedStreak: r.longestMissedStreak,
-		Counts: maps.Clone(r.counts), Stages: map[string]Distribution{},
+		Counts: maps.Clone(r.counts), Stages: map[string]Distribution{}, Phases: r.summarizePhases(),
 	}
 	report.Violations, report.ViolationCount = w.Checker.GetViolations()
 	for stage, samples := range r.samples {
-		report.Stages[stage] = summarizeSamples(samples)
+		report.Stages[stage] = SummarizeSamples(samples)
 	}
 	report.TurnaroundP99Seconds = report.Stages[stageTurnaround].P99
 	report.AcknowledgementP99 = report.Stages[stageAcknowledgement].P99
@@ -129,7 +132,7 @@ func (w *Workload) BuildReport() Report {
 		}
 	}
 	if !r.endTime.IsZero() {
-		report.TrainingFractionMedian, report.TrainingFractionMin = summarizeSamples(trainingFractions).Median, roundFigure(float64(slices.Min(trainingFractions)))
+		report.TrainingFractionMedian, report.TrainingFractionMin = SummarizeSamples(trainingFractions).Median, roundFigure(float64(slices.Min(trainingFractions)))
 		report.RoundToTargetMax, report.VersionIntervalSeconds = roundFigure(r.maximumRoundRatio), report.Stages[stageRound].Median
 		report.LongestRoundToMedian = ComputeRatio(rounds.Max, rounds.Median)
 	}

@@ -1,0 +1,6 @@
+# Where a round's time goes
+
+**Question.** On 30 machines of 1 Gbit/s in three regions, which phase keeps 400 x 400M and 4,000 x 40M above 10 s, who is last in it, and are the servers computing, sending or waiting meanwhile?
+One machine cannot answer it: the servers alone need more than its 32 cores ([earlier runs](separate-machines.md)).
+
+**Smallest cluster.** The goal's 30 servers: three regions 80 ms apart, each with a coordinator of 8 cores and nine stores of 4. Eight generators of 8 cores are 100 ms away with 0.5% loss, because one of four starved before.
