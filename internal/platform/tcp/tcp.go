@@ -14,7 +14,9 @@ const dialTimeout = 30 * time.Second
 
 // Listen returns a listener whose connections inherit its socket options.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
-	return (&net.ListenConfig{Control: configureSocket}).Listen(ctx, "tcp", address)
+	config := net.ListenConfig{Control: configureSocket}
+	config.SetMultipathTCP(false) // The connections of a multipath listener, Go's default, inherit only some options.
+	return config.Listen(ctx, "tcp", address)
 }
 
 // Dial has the signature of net.Dialer.DialContext.
