@@ -17,6 +17,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/platform/monitoring"
+	"sparsemerge/internal/platform/wait"
 )
 
 const (
@@ -30,7 +31,7 @@ const (
 type downloadCache struct {
 	*scatter
 	grants      atomic.Pointer[grantSet]
-	grantHedger client.Hedger
+	grantHedger wait.Hedger
 
 	mutex         sync.Mutex
 	requestCounts map[string]int
@@ -89,7 +90,7 @@ func (c *downloadCache) getGrant(ctx context.Context, request shard.GrantRequest
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	first, err := client.FetchHedged(ctx, &c.grantHedger, c.coordinators.listNearestFirst(), func(ctx context.Context, address string) (answer, error) {
+	first, err := wait.FetchHedged(ctx, &c.grantHedger, c.coordinators.listNearestFirst(), func(ctx context.Context, address string) (answer, error) {
 		index, err := client.CallServer[shard.ChunkIndex](ctx, c.config.Client, address, shard.RouteGrant, request)
 		if protocol.IsConclusive(err) {
 			return answer{index, err}, nil

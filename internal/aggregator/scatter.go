@@ -11,6 +11,7 @@ import (
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/platform/wait"
 )
 
 const (
@@ -32,7 +33,7 @@ type scatter struct {
 	// owned has the chunks from the coordinators, and verified those for members. Because they are separate, no cycle of
 	// caches can wait for each other, and a member's long download does not evict what the other caches need.
 	owned, verified                *chunkCache
-	coordinatorHedger, cacheHedger client.Hedger
+	coordinatorHedger, cacheHedger wait.Hedger
 }
 
 func newScatter(config ServerConfig, coordinators *coordinatorSet) *scatter {
@@ -48,7 +49,7 @@ func requestChunk(ctx context.Context, httpClient *http.Client, address string, 
 // readOwnedChunk returns a chunk as a coordinator has sent it.
 func (s *scatter) readOwnedChunk(id shard.ChunkID) ([]byte, error) {
 	return s.owned.startFetch(id, func(ctx context.Context) ([]byte, error) {
-		return client.FetchHedged(ctx, &s.coordinatorHedger, s.coordinators.listNearestFirst(), func(ctx context.Context, address string) ([]byte, error) {
+		return wait.FetchHedged(ctx, &s.coordinatorHedger, s.coordinators.listNearestFirst(), func(ctx context.Context, address string) ([]byte, error) {
 			return requestChunk(ctx, s.config.Client, address, id)
 		})
 	})()
@@ -69,7 +70,7 @@ func (s *scatter) listSources(id shard.ChunkID) (sources []string) {
 func (s *scatter) startFetch(index shard.ChunkIndex, chunkIndex int) func() ([]byte, error) {
 	id := shard.ChunkID{Blob: index.Digest, Index: chunkIndex}
 	return s.verified.startFetch(id, func(ctx context.Context) ([]byte, error) {
-		return client.FetchHedged(ctx, &s.cacheHedger, s.listSources(id), func(ctx context.Context, address string) (content []byte, err error) {
+		return wait.FetchHedged(ctx, &s.cacheHedger, s.listSources(id), func(ctx context.Context, address string) (content []byte, err error) {
 			if address == s.config.Address {
 				content, err = s.readOwnedChunk(id)
 			} else {

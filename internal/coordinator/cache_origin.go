@@ -17,6 +17,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/tcp"
 	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/replica"
 )
@@ -40,6 +41,7 @@ type cacheOrigin struct {
 	listCoordinators func() []string
 	waitForBarrier   func(context.Context) error
 	startTime        time.Time
+	downloads        *tcp.Limiter
 	// indices holds functions that compute a blob's index once.
 	indices *lru.Cache[digest.Digest, func() (shard.ChunkIndex, error)]
 }
@@ -48,7 +50,7 @@ func newCacheOrigin(c *coordinator) (*cacheOrigin, error) {
 	indices, err := lru.New[digest.Digest, func() (shard.ChunkIndex, error)](chunkIndexCacheSize)
 	return &cacheOrigin{
 		machine: c.machine, node: c.node, pool: c.pool, listCoordinators: c.peers.listCoordinators, waitForBarrier: c.log.waitForBarrier,
-		startTime: time.Now(), indices: indices,
+		startTime: time.Now(), indices: indices, downloads: tcp.NewLimiter(func() float64 { return c.Node.LinkMbit / 2 }),
 	}, err
 }
 
@@ -70,6 +72,18 @@ func (o *cacheOrigin) assignCaches(view protocol.View, linkMbit float64) []strin
 		return nil
 	}
 	return mergepool.AssignCaches(o.pool.ListCaches(), view.Member.ID, float64(memberCount)*view.SlowestLinkMbit, float64(len(o.listCoordinators()))*linkMbit/2)
+}
+
+// limitDownload keeps half of the link for the log, the publications and the caches' fills, while there are rounds and caches.
+func (o *cacheOrigin) limitDownload(content io.ReadSeeker) io.ReadSeeker {
+	var hasRound bool
+	o.machine.readState(func(state *round.State) {
+		hasRound = slices.ContainsFunc(state.Runs, func(run *round.Run) bool { return run.Round != nil && isCacheable(run) })
+	})
+	if hasRound && slices.ContainsFunc(o.pool.ListCaches(), func(cache mergepool.Cache) bool { return cache.IsHealthy }) {
+		return o.downloads.LimitReader(content)
+	}
+	return content
 }
 
 func (o *cacheOrigin) getCacheState() (current shard.CacheState) {

@@ -13,16 +13,15 @@ import (
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/wait"
-	"sparsemerge/internal/replica"
 )
 
 // downloadService serves the runs' specifications, manifests and versions.
 type downloadService struct {
 	machine  *machine
-	node     *replica.Node
 	keys     *keyring
 	versions *versionSource
 	runs     *runSupervisor
+	caches   *cacheOrigin
 }
 
 // readRequestedVersion passes the run and the published version in the path to visit.
@@ -57,17 +56,17 @@ func (d *downloadService) serveVersionBlob(call *apiCall, kind string, find func
 	if err != nil {
 		return nil, err
 	}
-	return nil, serveBlob(d.node, call, name)
+	return nil, d.caches.serveBlob(call, name)
 }
 
 // serveBlob keeps the file open while it is sent, so retention cannot cut a download short.
-func serveBlob(node *replica.Node, call *apiCall, name digest.Digest) error {
-	file, err := node.OpenBlob(call.request.Context(), name)
+func (o *cacheOrigin) serveBlob(call *apiCall, name digest.Digest) error {
+	file, err := o.node.OpenBlob(call.request.Context(), name)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	serveContent(call, name, file)
+	serveContent(call, name, o.limitDownload(file))
 	return nil
 }
 
@@ -125,7 +124,7 @@ func (d *downloadService) handleDownload(call *apiCall) (any, error) {
 	}); err != nil {
 		return nil, err
 	}
-	return nil, serveBlob(d.node, call, blob.Digest)
+	return nil, d.caches.serveBlob(call, blob.Digest)
 }
 
 // parseHeldVersion returns nil if the query does not name a version that the client holds.
@@ -189,5 +188,5 @@ func (d *downloadService) handleCoordinateMap(call *apiCall) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nil, serveBlob(d.node, call, name)
+	return nil, d.caches.serveBlob(call, name)
 }

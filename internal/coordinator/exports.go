@@ -22,6 +22,7 @@ type exportService struct {
 	machine  *machine
 	node     *replica.Node
 	payloads *payloadReader
+	caches   *cacheOrigin
 	leases   blobLeases
 }
 
@@ -61,7 +62,7 @@ func (e *exportService) handleGetBlob(call *apiCall) (any, error) {
 		}
 		return nil, err
 	}
-	err = serveBlob(e.node, call, name)
+	err = e.caches.serveBlob(call, name)
 	if err != nil {
 		e.machine.readState(func(state *round.State) {
 			if !slices.Contains(state.ListBlobs(), name) {

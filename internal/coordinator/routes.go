@@ -30,8 +30,8 @@ func (c *coordinator) newHandler() http.Handler {
 	admissions := &admissionService{
 		machine: c.machine, log: c.log, keys: c.keys, versions: c.versions, refusals: c.refusals, intake: store.NewIntake(c.store), authorizer: authorizer,
 	}
-	downloads := &downloadService{machine: c.machine, node: c.node, keys: c.keys, versions: c.versions, runs: c.runs}
-	exports := &exportService{machine: c.machine, node: c.node, payloads: c.payloads}
+	downloads := &downloadService{machine: c.machine, keys: c.keys, versions: c.versions, runs: c.runs, caches: c.caches}
+	exports := &exportService{machine: c.machine, node: c.node, payloads: c.payloads, caches: c.caches}
 	commands := &operatorService{
 		credentials: c.Credentials, machine: c.machine, node: c.node, log: c.log, peers: c.peers, keys: c.keys, versions: c.versions, results: c.results,
 	}

@@ -16,6 +16,7 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/platform/wait"
 )
 
 // maximumRequestSize exceeds a list of all partitions of the largest adapter, or of the updates of a MeasureRequest.
@@ -31,7 +32,7 @@ type Worker struct {
 	// ListCoordinators returns their addresses, the nearest first. A process without a store reads from the nearest's replica.
 	ListCoordinators func() []string
 
-	hedger client.Hedger
+	hedger wait.Hedger
 }
 
 // GetPartitioning validates assignment.

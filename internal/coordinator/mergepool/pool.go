@@ -12,13 +12,13 @@ import (
 	"sync"
 	"time"
 
-	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/merging"
+	"sparsemerge/internal/platform/wait"
 )
 
 // Job names the updates of one round.
@@ -66,7 +66,7 @@ type Pool struct {
 	config        PoolConfig
 	timeouts      timeouts
 	registry      registry
-	measureHedger client.Hedger
+	measureHedger wait.Hedger
 }
 
 // Merger merges the successive jobs of one run. Several may work at the same time.

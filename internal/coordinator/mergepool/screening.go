@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sparsemerge/internal/client"
 	"sparsemerge/internal/learning/screening"
 	"sparsemerge/internal/merging"
+	"sparsemerge/internal/platform/wait"
 )
 
 // No round waits for a measurement, and an overload must not move it to the leader's link.
@@ -63,7 +63,7 @@ func (p *Pool) measureTwice(ctx context.Context, addresses []string, request mer
 	group, ctx := errgroup.WithContext(ctx)
 	for index, half := range halves {
 		group.Go(func() (err error) {
-			reports[index], err = client.FetchHedged(ctx, &p.measureHedger, half[:min(len(half), 2)], func(ctx context.Context, address string) (screening.Report, error) {
+			reports[index], err = wait.FetchHedged(ctx, &p.measureHedger, half[:min(len(half), 2)], func(ctx context.Context, address string) (screening.Report, error) {
 				// A canceled request closes its connection, so it must not take the one that the next merge needs at full speed.
 				return merging.RequestMeasurements(ctx, p.config.Worker.Client, address, request)
 			})

@@ -2,6 +2,7 @@ package tcp
 
 import (
 	"context"
+	"io"
 	"net"
 	"time"
 
@@ -30,6 +31,18 @@ func (l *Limiter) LimitConnection(connection net.Conn) net.Conn {
 	return &limitedConnection{connection, l}
 }
 
+// LimitReader returns content behind the Limiter's downloads.
+func (l *Limiter) LimitReader(content io.ReadSeeker) io.ReadSeeker {
+	return limitedReader{content, l}
+}
+
+type limitedReader struct {
+	io.ReadSeeker
+	limiter *Limiter
+}
+
+func (r limitedReader) Read(buffer []byte) (int, error) { return r.limiter.read(r.ReadSeeker, buffer) }
+
 // applyLimit returns how many of size bytes to transfer next, and the function that waits for the time of count bytes.
 func (l *Limiter) applyLimit(direction *rate.Limiter, size int) (allowedSize int, waitForTransfer func(count int)) {
 	limit := l.getMbit() * bytesPerMegabit
@@ -50,9 +63,11 @@ type limitedConnection struct {
 	limiter *Limiter
 }
 
-func (c *limitedConnection) Read(buffer []byte) (int, error) {
-	size, waitForTransfer := c.limiter.applyLimit(c.limiter.download, len(buffer))
-	count, err := c.Conn.Read(buffer[:size])
+func (c *limitedConnection) Read(buffer []byte) (int, error) { return c.limiter.read(c.Conn, buffer) }
+
+func (l *Limiter) read(source io.Reader, buffer []byte) (int, error) {
+	size, waitForTransfer := l.applyLimit(l.download, len(buffer))
+	count, err := source.Read(buffer[:size])
 	waitForTransfer(count)
 	return count, err
 }

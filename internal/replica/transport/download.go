@@ -10,17 +10,15 @@ import (
 	"net/url"
 	"time"
 
-	"sparsemerge/internal/format/digest"
-	"sparsemerge/internal/platform/monitoring"
 	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/replica/consensus"
 )
 
 const (
-	// A blob is read in ranges of rangeSize, up to rangeConcurrency at a time, because one connection between regions
-	// carries about a quarter of 1 Gbit/s. maximumRangeCount bounds the ranges of all downloads, and so their memory.
+	// A blob is read in ranges of rangeSize, up to rangeConcurrency at a time, which fill 1 Gbit/s
+	// through a relay in another region. maximumRangeCount bounds the ranges of all downloads, and so their memory.
 	rangeSize         = 2 << 20
-	rangeConcurrency  = 8
+	rangeConcurrency  = 24
 	maximumRangeCount = 64
 	// rangeStallTimeout ends a request that receives neither a byte nor a heartbeat.
 	rangeStallTimeout = 10 * time.Second
@@ -34,67 +32,62 @@ func (t *Transport) downloadBlob(session context.Context, source *peer, fetch co
 		return err
 	}
 	defer t.rangeSlots.Release(1)
-	defer monitoring.ObservePhase("blob_fetch", time.Now())
-	name, first, size := fetch.Digest, []byte(nil), fetch.Size
-	if size <= rangeSize || source.id != fetch.Source { // With a known size, all ranges start a round trip sooner.
-		if first, size, err = t.readRange(ctx, source, name, 0); err != nil {
-			return err
+	isOffered, first := fetch.Size > rangeSize && source.id == fetch.Source, rangeResult{size: fetch.Size}
+	if !isOffered { // With a known size, all ranges start a round trip sooner.
+		if first = t.readRange(ctx, source, rangeID{fetch.Digest, 0}, 0); first.err != nil {
+			return first.err
 		}
 	}
-	reader := &rangeReader{current: first, nextOffset: int64(len(first)), size: size, concurrency: 1, read: func(offset int64) ([]byte, error) {
-		content, _, err := t.readRange(ctx, source, name, offset)
-		return content, err
+	reader := &rangeReader{current: first.content, nextOffset: int64(len(first.content)), size: first.size, concurrency: 1, read: func(offset int64) (result rangeResult) {
+		if !isOffered {
+			return t.readRange(ctx, source, rangeID{fetch.Digest, offset}, 0)
+		}
+		result, result.err = t.readOfferedRange(ctx, source, rangeID{fetch.Digest, offset})
+		return result
 	}}
-	if size > rangeSize && t.rangeSlots.TryAcquire(rangeConcurrency-1) {
-		defer t.rangeSlots.Release(rangeConcurrency - 1)
-		reader.concurrency = rangeConcurrency
+	if count := min(first.size/rangeSize, rangeConcurrency-1); count > 0 && t.rangeSlots.TryAcquire(count) {
+		defer t.rangeSlots.Release(count)
+		reader.concurrency += int(count)
 	}
-	return t.storeBlob(name, reader)
+	return t.storeBlob(fetch.Digest, reader)
 }
 
-// readRange also returns the size of the blob. A peer of an earlier release sends all of it.
-func (t *Transport) readRange(ctx context.Context, source *peer, name digest.Digest, offset int64) (content []byte, size int64, err error) {
+// readRange also returns the size of the blob. A peer of an earlier release sends all of it. Unless origin is 0, source
+// relays a range that it lacks from that replica.
+func (t *Transport) readRange(ctx context.Context, source *peer, id rangeID, origin uint64) (result rangeResult) {
 	ctx, timer, cancel := wait.WithProgressTimeout(ctx, rangeStallTimeout)
 	defer cancel()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		Got1xxResponse: func(int, textproto.MIMEHeader) error { timer.RecordProgress(); return nil },
 	})
-	response, err := t.callPeer(ctx, source, http.MethodGet, blobsPath+"/"+name.String(), url.Values{"offset": {fmt.Sprint(offset)}}, nil)
+	response, err := t.callPeer(ctx, source, http.MethodGet, blobsPath+"/"+id.blob.String(), url.Values{"offset": {fmt.Sprint(id.offset)}, "origin": {fmt.Sprint(origin)}}, nil)
 	if err != nil {
-		return nil, 0, err
+		return rangeResult{err: err}
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK || response.ContentLength < 0 {
-		return nil, 0, fmt.Errorf("replica %d %w with %s", source.id, errRefused, response.Status)
+		return rangeResult{err: fmt.Errorf("replica %d %w with %s", source.id, errRefused, response.Status)}
 	}
-	size, content = response.ContentLength, make([]byte, response.ContentLength)
-	_, _ = fmt.Sscan(response.Header.Get(sizeHeader), &size)
-	_, err = io.ReadFull(timer.ObserveReader(response.Body), content)
-	return content, size, err
+	result = rangeResult{content: make([]byte, response.ContentLength), size: response.ContentLength}
+	_, _ = fmt.Sscan(response.Header.Get(sizeHeader), &result.size)
+	_, result.err = io.ReadFull(timer.ObserveReader(response.Body), result.content)
+	return result
 }
 
 // rangeReader yields the ranges of a blob in order, while it reads the next ones.
 type rangeReader struct {
-	read             func(offset int64) ([]byte, error)
+	read             func(offset int64) rangeResult
 	concurrency      int
 	current          []byte
 	nextOffset, size int64
 	pending          []chan rangeResult
 }
 
-type rangeResult struct {
-	content []byte
-	err     error
-}
-
 func (r *rangeReader) Read(buffer []byte) (count int, err error) {
 	for ; len(r.pending) < r.concurrency && r.nextOffset < r.size; r.nextOffset += rangeSize {
 		result, offset := make(chan rangeResult, 1), r.nextOffset
 		r.pending = append(r.pending, result)
-		go func() {
-			content, err := r.read(offset)
-			result <- rangeResult{content, err}
-		}()
+		go func() { result <- r.read(offset) }()
 	}
 	if len(r.current) == 0 {
 		if len(r.pending) == 0 {

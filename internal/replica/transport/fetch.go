@@ -70,7 +70,7 @@ func (t *Transport) fetchFromPeers(fetch consensus.Fetch) error {
 			if cause = t.downloadBlob(session, source, fetch); cause == nil || errors.Is(cause, blob.ErrWriteFailed) {
 				return cause
 			}
-			isLacking[source.id] = errors.Is(cause, errNotOnPeer)
+			isLacking[source.id], fetch.Size = errors.Is(cause, errNotOnPeer) && fetch.Size <= rangeSize, 0 // A relay may be the cause, so no further attempt has one.
 			if session.Err() == nil && !errors.Is(cause, errRefused) {
 				if linkFailureCounts[source.id]++; linkFailureCounts[source.id] == fetchPassCount || errors.Is(cause, wait.ErrNoProgress) {
 					t.markFailingSource(source, cause)
@@ -140,6 +140,16 @@ func (t *Transport) serveBlob(writer http.ResponseWriter, request *http.Request,
 	if content, isBuffered := t.findBuffer(name); isBuffered {
 		t.sendContent(writer, request, bytes.NewReader(content), int64(len(content)))
 		return nil
+	}
+	originID, _ := strconv.ParseUint(request.URL.Query().Get("origin"), 10, 64) // No peer has the ID 0.
+	offset, _ := strconv.ParseInt(request.URL.Query().Get("offset"), 10, 64)
+	if origin := t.findPeer(originID); origin != nil && !t.config.Store.HasBlob(name) {
+		relayed := t.readOwnedRange(origin, rangeID{name, offset})
+		if relayed.err == nil {
+			writer.Header().Set("Content-Length", strconv.Itoa(len(relayed.content)))
+			_, _ = writer.Write(relayed.content) // A peer that stops reading has the range from origin.
+		}
+		return relayed.err
 	}
 	stopHeartbeats := startHeartbeats(writer)
 	file, err := t.config.Store.OpenFile(name)

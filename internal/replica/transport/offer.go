@@ -1,12 +1,10 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
@@ -23,8 +21,6 @@ const (
 	// maximumOfferCount bounds the offers for one command, because a peer deletes an offered blob unless the command
 	// follows within 10 s. The peers fetch the other blobs, concurrently and pinned, when the command arrives.
 	maximumOfferCount = 16
-	// From largeBlobSize on, a transfer takes longer than a round trip between regions. See journal/publication.md.
-	largeBlobSize = 16 << 20
 )
 
 // DistributeBlob starts to write content to the local disk and asks reachable peers to fetch it, which it serves from
@@ -43,21 +39,13 @@ func (t *Transport) DistributeBlob(ctx context.Context, name digest.Digest, cont
 		defer t.workers.Done()
 		defer t.bufferedBytes.Release(weight)
 		defer t.buffers.CompareAndDelete(name, &content)
-		waitForPeers := t.startOffers(selectOfferTargets(t.listReachableMembers(), len(content)), []digest.Digest{name})
+		waitForPeers := t.startOffers(t.listReachableMembers(), []digest.Digest{name})
 		if err := t.FetchBlob(t.lifetime, consensus.Fetch{Digest: name}); err != nil {
 			t.config.Logger.Error("storing a blob failed", "error", err)
 			_ = waitForPeers(t.lifetime) // The buffer is their only source.
 		}
 	}()
 	return nil
-}
-
-// selectOfferTargets gives the whole link for a large blob to the peers that a majority needs. The others fetch it when its command arrives.
-func selectOfferTargets(peers []*peer, size int) []*peer {
-	if slices.SortFunc(peers, func(left, right *peer) int { return cmp.Compare(left.id, right.id) }); size < largeBlobSize {
-		return peers
-	}
-	return peers[:(len(peers)+1)/2]
 }
 
 // findBuffer returns the content of a blob that DistributeBlob is writing.

@@ -20,10 +20,12 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/replica/blob"
 	"sparsemerge/internal/replica/consensus"
 )
@@ -71,8 +73,10 @@ type Transport struct {
 
 	bufferedBytes, rangeSlots *semaphore.Weighted
 	// buffers maps the digest of each blob that DistributeBlob is writing to a pointer to its content.
-	buffers sync.Map
-	fetches singleflight.Group
+	buffers     sync.Map
+	fetches     singleflight.Group
+	ownedRanges *lru.Cache[rangeID, func() rangeResult]
+	relayHedger wait.Hedger
 
 	mutex     sync.Mutex
 	addresses map[uint64]string
@@ -82,10 +86,11 @@ type Transport struct {
 // NewTransport returns a transport without peers.
 func NewTransport(config Config) *Transport {
 	lifetime, cancel := context.WithCancel(context.Background())
+	ownedRanges, _ := lru.New[rangeID, func() rangeResult](relayedRangeCount) // Only a size below 1 fails.
 	return &Transport{
 		config: config, lifetime: lifetime, cancel: cancel,
 		bufferedBytes: semaphore.NewWeighted(maximumBufferedBytes), rangeSlots: semaphore.NewWeighted(maximumRangeCount),
-		peers: make(map[uint64]*peer),
+		peers: make(map[uint64]*peer), ownedRanges: ownedRanges,
 	}
 }
 
