@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -85,13 +86,24 @@ func TestSourceThatWaitsForItsDiskDoesNotCountAsFailing(t *testing.T) {
 	require.Empty(t, requester.GetStatus().FailingSources)
 }
 
-func TestLargeBlobAlsoReachesTheFollowerThatGetsNoOffer(t *testing.T) {
-	t.Parallel()
-	cluster := startTestCluster(t, 3)
-	leader, followers := cluster.findRoles()
-	large := newRandomBlob(16 << 20)
-	require.NoError(t, cluster.submitBlob(leader, large))
-	for _, id := range followers {
-		cluster.requireReplicated(id, []digest.Digest{large.Digest})
+func TestFollowersRelayALargeBlobAndSurviveAFailingRelay(t *testing.T) {
+	for name, writeRange := range map[string]func(ctx context.Context) error{
+		"healthy": func(context.Context) error { return nil },
+		"reset":   func(context.Context) error { return errors.New("connection reset") },
+		"stall":   func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startTestCluster(t, 3)
+			leader, followers := cluster.findRoles()
+			var hasRelayed atomic.Bool
+			cluster.replicas[followers[0]].beforeBulkWrite.Store(new(func() error { hasRelayed.Store(true); return writeRange(t.Context()) }))
+			large := newRandomBlob(9 << 20)
+			require.NoError(t, cluster.submitBlob(leader, large))
+			for _, id := range followers {
+				cluster.requireReplicated(id, []digest.Digest{large.Digest})
+			}
+			require.Eventually(t, hasRelayed.Load, testTimeout, time.Millisecond)
+		})
 	}
 }

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"sparsemerge/internal/platform/wait"
 )
 
 // fetchWithDelays returns the source that answered and the number of calls. A source without a delay fails.
@@ -18,7 +16,7 @@ func fetchWithDelays(t *testing.T, hedger *Hedger, delays map[string]time.Durati
 	var callCount atomic.Int64
 	source, err := FetchHedged(t.Context(), hedger, []string{"a", "b", "c"}, func(ctx context.Context, source string) (string, error) {
 		callCount.Add(1)
-		if delays[source] == 0 || !wait.SleepForDuration(ctx, delays[source]) {
+		if delays[source] == 0 || !SleepForDuration(ctx, delays[source]) {
 			return "", errors.New("no answer")
 		}
 		return source, nil
