@@ -56,7 +56,7 @@ func (c *downloadCache) discardGrants() {
 }
 
 // applyReply takes a coordinator's reply to a heartbeat that had the state previous.
-func (c *downloadCache) applyReply(previous shard.CacheState, reply shard.HeartbeatReply) {
+func (c *downloadCache) applyReply(coordinator string, previous shard.CacheState, reply shard.HeartbeatReply) {
 	c.caches.Store(&reply.Caches)
 	if reply.KeyRevision != previous.KeyRevision {
 		c.discardGrants()
@@ -65,6 +65,7 @@ func (c *downloadCache) applyReply(previous shard.CacheState, reply shard.Heartb
 		if isKnown, _ := c.grants.Load().blobs.ContainsOrAdd(index.Digest, *index); isKnown {
 			return
 		}
+		c.announcement.Store(&announcement{blob: index.Digest, coordinator: coordinator})
 		go func() {
 			startTime := time.Now()
 			if err := c.fillBlob(*index); err != nil {

@@ -13,7 +13,9 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -260,5 +262,21 @@ func TestFillingCacheKeepsItsHeartbeatsUntilItHasContent(t *testing.T) {
 		handleRefusals(network.servers[0].cache.serveMember).ServeHTTP(response, request)
 		require.True(t, bytes.Equal(network.content, response.Body.Bytes()))
 		require.Zero(t, time.Since(response.firstUseTime), "expected no wait after the first use of the response")
+	})
+}
+
+func TestCachesFetchAnAnnouncedBlobFromItsAnnouncer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newTestNetwork(3, 6)
+		n.startHeartbeats(t)
+		n.handlers["leader:1"] = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			index, _ := strconv.Atoi(path.Base(request.URL.Path))
+			_, _ = writer.Write(n.content[index*shard.ChunkSize : min((index+1)*shard.ChunkSize, len(n.content))])
+		})
+		for _, server := range n.servers {
+			server.cache.applyReply("leader:1", shard.CacheState{}, shard.HeartbeatReply{Caches: *server.cache.caches.Load(), NewestIndex: &n.index})
+		}
+		n.fillCaches(t, n.servers)
+		require.Zero(t, n.chunkCount.Load())
 	})
 }

@@ -129,7 +129,7 @@ func (s *Server) sendHeartbeats(ctx context.Context, address string, message sha
 			if reply.CacheState == message.CacheState { // A coordinator of release 0.5.0 answers at once.
 				delay = shard.HeartbeatInterval - time.Since(startTime)
 			}
-			s.cache.applyReply(message.CacheState, reply)
+			s.cache.applyReply(address, message.CacheState, reply)
 			s.coordinators.recordAppliedReply(address, startTime, reply.Coordinators)
 			message.CacheState = reply.CacheState
 		} else if !wasFailing && ctx.Err() == nil {

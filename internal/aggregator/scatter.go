@@ -29,11 +29,20 @@ type scatter struct {
 	config       ServerConfig
 	coordinators *coordinatorSet
 	// caches holds the addresses from the last heartbeat reply. Caches that disagree about them only fetch a chunk twice.
-	caches atomic.Pointer[[]string]
+	caches       atomic.Pointer[[]string]
+	announcement atomic.Pointer[announcement]
 	// owned has the chunks from the coordinators, and verified those for members. Because they are separate, no cycle of
 	// caches can wait for each other, and a member's long download does not evict what the other caches need.
 	owned, verified                *chunkCache
 	coordinatorHedger, cacheHedger wait.Hedger
+}
+
+// announcement names the coordinator that first announced the newest blob. Before the commit, no other serves it.
+type announcement struct {
+	blob        digest.Digest
+	coordinator string
+	// hedger has no demotion of coordinator from an earlier blob.
+	hedger wait.Hedger
 }
 
 func newScatter(config ServerConfig, coordinators *coordinatorSet) *scatter {
@@ -49,7 +58,12 @@ func requestChunk(ctx context.Context, httpClient *http.Client, address string, 
 // readOwnedChunk returns a chunk as a coordinator has sent it.
 func (s *scatter) readOwnedChunk(id shard.ChunkID) ([]byte, error) {
 	return s.owned.startFetch(id, func(ctx context.Context) ([]byte, error) {
-		return wait.FetchHedged(ctx, &s.coordinatorHedger, s.coordinators.listNearestFirst(), func(ctx context.Context, address string) ([]byte, error) {
+		sources, hedger := s.coordinators.listNearestFirst(), &s.coordinatorHedger
+		if newest := s.announcement.Load(); newest != nil && newest.blob == id.Blob {
+			hedger = &newest.hedger
+			sources = append([]string{newest.coordinator}, slices.DeleteFunc(sources, func(address string) bool { return address == newest.coordinator })...)
+		}
+		return wait.FetchHedged(ctx, hedger, sources, func(ctx context.Context, address string) ([]byte, error) {
 			return requestChunk(ctx, s.config.Client, address, id)
 		})
 	})()

@@ -91,12 +91,18 @@ func (o *cacheOrigin) getCacheState() (current shard.CacheState) {
 		current.KeyRevision = o.machine.keyRevision
 		if run := state.GetCurrentRun(""); run != nil && isCacheable(run) {
 			current.NewestBlob = run.GetRoundDownload(run.GetVersion()).Digest
+			if prepared := o.machine.runs[run.ID].preparedDownload.Load(); prepared != nil && prepared.Version > run.GetVersion() {
+				current.NewestBlob = prepared.Blob.Digest
+			}
 		}
 	})
 	return current
 }
 
 func (o *cacheOrigin) checkDownload(name digest.Digest) (err error) {
+	if !name.IsZero() && name == o.getCacheState().NewestBlob {
+		return nil
+	}
 	o.machine.readState(func(state *round.State) {
 		if name.IsZero() || !slices.ContainsFunc(state.Runs, func(run *round.Run) bool {
 			return isCacheable(run) &&

@@ -1,8 +1,10 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -12,7 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/coordinator/mergepool"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/identity"
 )
 
@@ -46,4 +52,42 @@ func TestCommandWaitsForEveryCacheThatMayHaveAnInvalidGrant(t *testing.T) {
 		barrierError = context.DeadlineExceeded
 		requireWait("4", identity.LeaseDuration, "this replica may not have applied the command")
 	})
+}
+
+func newOriginWithRun(t *testing.T) (*cacheOrigin, *round.Run) {
+	origin, err := newCacheOrigin(&coordinator{Config: Config{Node: config.Node{LinkMbit: 16}}, machine: newMachine(nil), pool: mergepool.NewPool(mergepool.PoolConfig{})})
+	require.NoError(t, err)
+	run := &round.Run{Manifests: make([]digest.Digest, 1)}
+	origin.machine.state.Runs = append(origin.machine.state.Runs, run)
+	origin.machine.runs[run.ID] = newRunMachine(origin.machine, run)
+	return origin, run
+}
+
+func TestDownloadsGetHalfOfTheLinkWhileThereAreRoundsAndCaches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		origin, run := newOriginWithRun(t)
+		requireSeconds := func(expected float64) {
+			startTime := time.Now()
+			_, err := io.Copy(io.Discard, origin.limitDownload(bytes.NewReader(make([]byte, 1_000_000))))
+			require.NoError(t, err)
+			require.InDelta(t, expected, time.Since(startTime).Seconds(), 0.05)
+		}
+		run.Round = new(round.Round)
+		requireSeconds(0)
+		require.NoError(t, origin.pool.RecordHeartbeat(shard.Heartbeat{Address: "cache:1", Instance: "first", LinkMbit: 1}, &x509.Certificate{DNSNames: []string{"cache"}}))
+		requireSeconds(1)
+		run.Round = nil
+		requireSeconds(0)
+	})
+}
+
+func TestCachesMayFetchAPreparedDownloadBeforeItsCommit(t *testing.T) {
+	origin, run := newOriginWithRun(t)
+	prepared := protocol.BlobReference{Digest: digest.Digest{1}, Size: 1}
+	require.Error(t, origin.checkDownload(prepared.Digest))
+	origin.machine.runs[run.ID].preparedDownload.Store(&protocol.PreviewStep{Version: 1, Blob: prepared})
+	require.Equal(t, prepared.Digest, origin.getCacheState().NewestBlob)
+	require.NoError(t, origin.checkDownload(prepared.Digest))
+	run.Manifests = make([]digest.Digest, 2) // Another leader has published the version.
+	require.Error(t, origin.checkDownload(prepared.Digest))
 }

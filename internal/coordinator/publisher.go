@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -103,6 +104,10 @@ func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound)
 		if p.prepared, err = p.prepareVersion(ctx, current); err != nil {
 			return fmt.Errorf("prepare version %d: %w", current.manifest.Version, err)
 		}
+		// The caches fill during the commit, while their links are idle.
+		manifest := p.prepared.manifest
+		p.run.preparedDownload.Store(&protocol.PreviewStep{Version: manifest.Version, Blob: cmp.Or(manifest.Preview.Difference, manifest.Delta)})
+		p.run.machine.wakeWatchers()
 	}
 	signed, keyEpoch, err := p.keys.signManifest(p.prepared.manifest)
 	if err != nil {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"sync/atomic"
 	"time"
 
 	"sparsemerge/internal/coordinator/policy"
@@ -17,6 +18,8 @@ type runMachine struct {
 	progress   runProgress
 	// admissions signals that an update was saved, and enrolments that a member enrolled.
 	admissions, enrolments chan struct{}
+	// preparedDownload is what members will download once this replica has committed the version that it has prepared.
+	preparedDownload atomic.Pointer[protocol.PreviewStep]
 }
 
 // runProgress changes with any member's view, the result of a deferred update, and the time of the next tick.

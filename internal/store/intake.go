@@ -25,8 +25,6 @@ import (
 const (
 	// spoolBudget bounds the bytes of the uploads in memory, from their first byte to the end of their last copy.
 	spoolBudget = 256 << 20
-	// validationBudget bounds the bytes of the other uploads while they are validated, unless one alone exceeds it.
-	validationBudget = 128 << 20
 	// replicationLimit bounds the uploads that are copied while they arrive, and separately the other ones, which are copied
 	// in the order of their completion. So a burst opens few connections, and no upload waits for another member's link.
 	replicationLimit = 64
@@ -38,20 +36,22 @@ type AdmitFunc func(context.Context, placement.Upload) (placement.Admission, err
 // Intake receives the uploads of members.
 type Intake struct {
 	store                         *Store
-	spoolBytes, validationBytes   *semaphore.Weighted
+	spoolBytes                    *semaphore.Weighted
 	streamingSlots, completeSlots *semaphore.Weighted
 	// validations leaves one core to Raft, replication and the merge. Go schedules goroutines in arrival order,
 	// so each of their steps would otherwise wait for a whole burst of validations. See journal/server-cpu.md.
-	validations chan struct{}
-	slots       uploadSlots
+	validations         *semaphore.Weighted
+	validationCoreCount int64
+	slots               uploadSlots
 }
 
 // NewIntake returns the intake of store.
 func NewIntake(store *Store) *Intake {
+	coreCount := int64(max(1, runtime.GOMAXPROCS(0)-1))
 	return &Intake{
-		store: store, spoolBytes: semaphore.NewWeighted(spoolBudget), validationBytes: semaphore.NewWeighted(validationBudget),
+		store: store, spoolBytes: semaphore.NewWeighted(spoolBudget),
 		streamingSlots: semaphore.NewWeighted(replicationLimit), completeSlots: semaphore.NewWeighted(replicationLimit),
-		validations: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)),
+		validations: semaphore.NewWeighted(coreCount), validationCoreCount: coreCount,
 	}
 }
 
@@ -189,13 +189,10 @@ func (r *reception) receivePayload(spool *spool, terms placement.Terms) error {
 	if err != nil {
 		return err
 	}
-	r.intake.validations <- struct{}{}
-	defer func() { <-r.intake.validations }()
+	coreCount := min(1+spool.size/codec.InspectionSize, r.intake.validationCoreCount) // This also bounds the loaded bytes.
+	_ = r.intake.validations.Acquire(context.Background(), coreCount)                 // It fails only if the context ends.
+	defer r.intake.validations.Release(coreCount)
 	defer monitoring.ObservePhase("validation", monitoring.ObservePhase("validation_queue", r.endTime))
-	if weight := min(spool.size, validationBudget); spool.file != nil {
-		_ = r.intake.validationBytes.Acquire(context.Background(), weight) // It fails only if the context ends.
-		defer r.intake.validationBytes.Release(weight)
-	}
 	content, err := spool.loadContent()
 	if err != nil {
 		return err

@@ -3,6 +3,8 @@ package codec
 import (
 	"encoding/binary"
 	"math"
+
+	"sparsemerge/internal/format/parallel"
 )
 
 // Update is a payload whose frame and tables are valid. Its segments are validated when they are
@@ -45,16 +47,41 @@ func (u *Update) HasEntries(partition int) bool {
 	return u.frame.offsets[partition] < u.frame.offsets[partition+1]
 }
 
+// InspectionSize is the number of payload bytes for which InspectUpdate uses a further core.
+const InspectionSize = 2 << 20
+
 // InspectUpdate validates payload completely and summarizes it.
-func InspectUpdate(p *Partitioning, payload []byte) (Summary, error) {
-	var checksum uint64
-	summary, err := visitUpdate(p, payload, func(partition int, entries []localEntry) {
-		checksum += computeChecksum(entries, &p.partitionHashes[partition], p.offsetHashes)
-	})
-	if err == nil {
-		summary.Checksum = checksum
+func InspectUpdate(p *Partitioning, payload []byte) (total Summary, _ error) {
+	update, err := ParseUpdate(p, payload)
+	if err != nil {
+		return total, err
 	}
-	return summary, err
+	summaries := make([]Summary, 1+len(payload)/InspectionSize)
+	if err := parallel.RunTasks(len(summaries), func(decoder *SegmentDecoder, index int) error {
+		var summary Summary
+		for partition := index * p.GetPartitionCount() / len(summaries); partition < (index+1)*p.GetPartitionCount()/len(summaries); partition++ {
+			var checksum uint64
+			count, err := decoder.decodeSegment(update, partition, func(entries []localEntry) {
+				checksum += computeChecksum(entries, &p.partitionHashes[partition], p.offsetHashes)
+			})
+			if err != nil {
+				return err
+			}
+			summary.addSummary(Summary{count, int32(decoder.maximumLevel), decoder.squaredNorm, checksum})
+		}
+		summaries[index] = summary
+		return nil
+	}); err != nil {
+		return total, err
+	}
+	for _, summary := range summaries {
+		total.addSummary(summary)
+	}
+	return total, nil
+}
+
+func (s *Summary) addSummary(other Summary) {
+	*s = Summary{s.EntryCount + other.EntryCount, max(s.MaximumLevel, other.MaximumLevel), s.SquaredNorm + other.SquaredNorm, s.Checksum + other.Checksum}
 }
 
 //go:noinline
@@ -71,13 +98,17 @@ func DecodeUpdate(p *Partitioning, payload []byte) (Entries, error) {
 	// An entry takes at least one bit, and rarely under four, so the allocations are proportional to the payload size.
 	unordered := make([]localEntry, 0, 2*len(payload))
 	stripeStarts := make([]uint32, len(p.stripeLocations)+1)
-	_, err := visitUpdate(p, payload, func(partition int, entries []localEntry) {
-		for _, entry := range entries {
-			entry.index = p.GetFlatIndex(partition, entry.index)
-			unordered = append(unordered, entry)
-			stripeStarts[entry.index>>stripeBits+1]++
-		}
-	})
+	update, err := ParseUpdate(p, payload)
+	var decoder SegmentDecoder
+	for partition := 0; err == nil && partition < p.GetPartitionCount(); partition++ {
+		_, err = decoder.decodeSegment(update, partition, func(entries []localEntry) {
+			for _, entry := range entries {
+				entry.index = p.GetFlatIndex(partition, entry.index)
+				unordered = append(unordered, entry)
+				stripeStarts[entry.index>>stripeBits+1]++
+			}
+		})
+	}
 	if err != nil {
 		return Entries{}, err
 	}
@@ -91,25 +122,6 @@ func DecodeUpdate(p *Partitioning, payload []byte) (Entries, error) {
 		*position++
 	}
 	return entries, nil
-}
-
-// visitUpdate returns a summary without the checksum.
-func visitUpdate(p *Partitioning, payload []byte, visit func(partition int, entries []localEntry)) (summary Summary, err error) {
-	update, err := ParseUpdate(p, payload)
-	if err != nil {
-		return Summary{}, err
-	}
-	var decoder SegmentDecoder
-	for partition := range p.GetPartitionCount() {
-		count, err := decoder.decodeSegment(update, partition, func(entries []localEntry) { visit(partition, entries) })
-		if err != nil {
-			return Summary{}, err
-		}
-		summary.EntryCount += count
-		summary.SquaredNorm += decoder.squaredNorm
-		summary.MaximumLevel = max(summary.MaximumLevel, int32(decoder.maximumLevel))
-	}
-	return summary, nil
 }
 
 // localEntry is an entry whose index counts within its partition.

@@ -28,7 +28,8 @@ const (
 type Version struct {
 	Manifest       protocol.Manifest
 	ManifestDigest digest.Digest
-	Values         []float32
+	// Values is nil if another process checks the sums.
+	Values []float32
 	// ReadUpdate returns the bytes of a saved update of an opaque member.
 	ReadUpdate func(digest.Digest) ([]byte, error)
 	// RepeatUpdate replaces ReadUpdate if Config.IsPartial. Calls are concurrent.
@@ -64,7 +65,7 @@ func (c *Checker) CheckVersion(version Version) error {
 	parallel.RunLoop(len(updates), func(index int) {
 		if update := &updates[index]; update.member.IsOpaque && !c.config.IsPartial {
 			update.content = contents[update.Update]
-		} else if update.member.IsOpaque {
+		} else if update.member.IsOpaque && version.Values != nil {
 			var err error
 			if update.segments, err = version.RepeatUpdate(update.SavedUpdate); err != nil {
 				c.ReportViolation(WeightedSum, "repeat the update of member %d in version %d: %v", update.Member, manifest.Version, err)
@@ -73,6 +74,9 @@ func (c *Checker) CheckVersion(version Version) error {
 			c.checkHeader(manifest, *update)
 		}
 	})
+	if version.Values == nil {
+		return nil
+	}
 	clear(c.sums)
 	var entryCounts []int
 	var composed []Segments

@@ -36,7 +36,7 @@ func (w *Workload) checkVersion(ctx context.Context, version uint32, isMeasured 
 	if err != nil {
 		return err
 	}
-	if version > w.appliedVersion && len(manifest.Updates) > 0 {
+	if version > w.appliedVersion && len(manifest.Updates) > 0 && w.values != nil {
 		delta, err := w.readDownload(ctx, version, func() (io.ReadCloser, error) { return w.operator.Client.OpenDelta(ctx, manifest) })
 		if err != nil {
 			return err
@@ -46,7 +46,7 @@ func (w *Workload) checkVersion(ctx context.Context, version uint32, isMeasured 
 		}
 	}
 	w.appliedVersion = version
-	if actual := weights.ComputeDigest(w.partitioning, w.values); actual != manifest.Weights {
+	if actual := weights.ComputeDigest(w.partitioning, w.values); w.values != nil && actual != manifest.Weights {
 		w.Checker.ReportViolation(history.WeightedSum, "weights of version %d have digest %s, but the manifest states %s", version, actual, manifest.Weights)
 	}
 	if err := w.retryDownload(ctx, version, func() error { return w.readWeightLimits(ctx) }); err != nil {

@@ -192,11 +192,6 @@ func (w *Workload) CreateRun(ctx context.Context) error {
 }
 
 func (w *Workload) createAndDownloadRun(ctx context.Context) (err error) {
-	w.values = make([]float32, w.config.ParameterCount)
-	random := rand.New(rand.NewPCG(w.config.Seed, 1<<33))
-	for index := range w.values {
-		w.values[index] = float32(random.Int32N(256)-128) / 8192 // bfloat16 values, as in a real version 0
-	}
 	specification := buildSpecification(buildLayout(w.config.ParameterCount))
 	var attachments [][]byte
 	if w.config.HasCoordinateMap {
@@ -210,7 +205,12 @@ func (w *Workload) createAndDownloadRun(ctx context.Context) (err error) {
 			return manifest.Plan
 		}
 	}
-	if err == nil && w.Run.IsZero() {
+	if err == nil && w.Run.IsZero() { // Only this generator holds weights. Each further check of the sums would load a coordinator's link.
+		w.values = make([]float32, w.config.ParameterCount)
+		random := rand.New(rand.NewPCG(w.config.Seed, 1<<33))
+		for index := range w.values {
+			w.values[index] = float32(random.Int32N(256)-128) / 8192 // bfloat16 values, as in a real version 0
+		}
 		w.Run, err = w.operator.CreateRun(ctx, namePrefix+"run", settings, specification, w.values, attachments...)
 	}
 	if err != nil {
@@ -228,7 +228,7 @@ func (w *Workload) createAndDownloadRun(ctx context.Context) (err error) {
 	}
 	defer w.isShaped.Store(true)
 	return w.runOnMembers(ctx, func(_ context.Context, m *member) (err error) {
-		if m.index%((len(w.members)+applierCount-1)/applierCount) != 0 || (m.index > 0 && w.config.ParameterCount > singleApplierSize) {
+		if w.values == nil || m.index%((len(w.members)+applierCount-1)/applierCount) != 0 || (m.index > 0 && w.config.ParameterCount > singleApplierSize) {
 			return nil
 		}
 		if m.model, err = model.NewModel(w.Run, w.config.ParameterCount); err != nil {
