@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// cacheStallTimeout applies to the first cache of a download, and doubles with each further one.
+	// cacheStallTimeout applies to the first cache of a download, and doubles with the second and the third.
 	cacheStallTimeout = time.Second
 	cacheRetryDelay   = 5 * time.Second
 )
@@ -26,13 +26,17 @@ func (c *Client) hasFasterCache(address string, caches []string) bool {
 func (d *download) openFromCache() bool {
 	message := newRequest(protocol.RouteCacheBlob, d.expected.Digest)
 	message.offset, message.isDownload, message.isForCache = d.message.offset, true, true
-	for len(d.caches) > 0 && d.ctx.Err() == nil {
-		address := d.caches[0]
-		if d.caches = d.caches[1:]; !d.client.cache.waitForProbe(address) || d.client.hasFasterCache(address, d.client.cache.listAddresses()) {
+	for d.ctx.Err() == nil {
+		index := slices.IndexFunc(d.caches, func(address string) bool { return !d.client.hasFasterCache(address, d.caches) })
+		if index < 0 {
+			break
+		}
+		address := d.caches[index]
+		if d.caches = slices.Concat(d.caches[:index], d.caches[index+1:]); !d.client.cache.waitForProbe(address) {
 			continue
 		}
 		startTime := time.Now()
-		body, err := d.client.sendRequest(d.ctx, address, cacheStallTimeout<<d.cacheAttemptCount+d.client.getExtraStallTime(), message)
+		body, err := d.client.sendRequest(d.ctx, address, cacheStallTimeout<<min(d.cacheAttemptCount, 2)+d.client.getExtraStallTime(), message)
 		if d.cacheAttemptCount++; err == nil {
 			d.address, d.body, d.isFromCache = address, body, true
 			return true

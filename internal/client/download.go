@@ -31,7 +31,7 @@ type download struct {
 	result   error
 	// isFromCache is true while body is the response of a cache.
 	isFromCache bool
-	// caches are the addresses that the download has not tried yet.
+	// caches are the addresses that have not failed in this download, without the current one.
 	caches            []string
 	cacheAttemptCount int
 }
@@ -98,6 +98,9 @@ func (d *download) readBody(buffer []byte) (int, error) {
 			d.client.reportFailure(d.address, d.result)
 		}
 		return count, nil
+	}
+	if d.isFromCache && errors.Is(err, ErrSlowTransfer) { // The other caches may prove slower still.
+		d.caches, d.isFromCache = append(d.caches, d.address), false
 	}
 	if err != nil {
 		_ = d.Close()

@@ -133,13 +133,23 @@ func TestMemberLeavesASlowCache(t *testing.T) {
 
 func TestMemberWithASlowLinkStaysOnTheCaches(t *testing.T) {
 	t.Parallel()
+	downloadFromSlowCaches(t, 4000, 4000)
+}
+
+func TestMemberReturnsToASlowCacheIfTheNextIsSlower(t *testing.T) {
+	t.Parallel()
+	downloadFromSlowCaches(t, 4000, 10)
+}
+
+// downloadFromSlowCaches fails if the download reaches the coordinator.
+func downloadFromSlowCaches(t *testing.T, partSizes ...int) {
 	content, _ := createDelta()
 	var view protocol.View
 	var cache *httptest.Server
-	for range 2 {
+	for _, partSize := range partSizes {
 		cache = httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path != protocol.RouteCacheIndex.FormatPath() {
-				sendSlowly(writer, request, content, 4000)
+				sendSlowly(writer, request, content, partSize)
 			}
 		}))
 		defer cache.Close()

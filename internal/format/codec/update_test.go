@@ -67,6 +67,17 @@ func requireConsistentDecoders(t require.TestingT, p *codec.Partitioning, payloa
 	return entries
 }
 
+func TestUpdateThatNeedsSeveralCoresIsInspectedCompletely(t *testing.T) {
+	workload := codectest.Workload{ParameterCount: 6_000_000, Density: 0.3, MeanExcess: 5000}
+	p := newPartitioning(t, workload.ParameterCount)
+	payload := encodeUpdate(t, p, workload.GenerateEntries(1))
+	require.Greater(t, len(payload), codec.InspectionSize)
+	requireConsistentDecoders(t, p, payload)
+	clear(payload[len(payload)-100:])
+	_, err := codec.InspectUpdate(p, payload)
+	require.ErrorIs(t, err, codec.ErrMalformed)
+}
+
 func TestUpdateRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		p, entries := drawUpdate(t)
