@@ -15,13 +15,13 @@ import sys
 import time
 from pathlib import Path
 
+from activity import ActivitySampler
 from link import BYTES_PER_MEGABIT, Link
 from supervise import FORK_CONTEXT, append_event, supervise_function
 from trainer import PreloadedTrainer, Throttle
 
 from sparsemerge.agent.client import AgentClient, AgentUnavailableError
 from sparsemerge.durable import replace_file
-from sparsemerge.training.run_record import RunRecord
 
 TLS_RECORD_BYTES = 1 << 14
 POLL_INTERVAL_SECONDS = 0.2
@@ -49,7 +49,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     return parser.parse_known_args()
 
 
-def enrol_member(arguments: argparse.Namespace, name: str, directory: Path, output_directory: Path) -> None:
+def enrol_member(arguments: argparse.Namespace, name: str, directory: Path) -> None:
     """Joins the cluster."""
     with arguments.invitations.open(encoding="utf-8-sig") as file:
         invitations = {row["name"]: row["invitation"] for row in csv.DictReader(file)}
@@ -59,8 +59,6 @@ def enrol_member(arguments: argparse.Namespace, name: str, directory: Path, outp
         # A TLS record is readable only when it is complete, and it can share the link with one other.
         record_seconds = 2 * TLS_RECORD_BYTES * arguments.link_scale / (min(arguments.link_mbit) * BYTES_PER_MEGABIT)
         print(f"extra_stall_seconds = {round(record_seconds)}", file=file)
-    (output_directory / "tensorboard").mkdir(exist_ok=True)
-    (directory / "tensorboard").symlink_to(output_directory.resolve() / "tensorboard")
 
 
 def configure_proxy(directory: Path, link: Link) -> None:
@@ -79,12 +77,6 @@ def wait_for_agent(agent: subprocess.Popen[bytes], directory: Path) -> None:
     sys.exit(f"the agent of {directory} exited with {agent.returncode}")
 
 
-def read_record(directory: Path) -> dict[str, float]:
-    """Returns the trainer's counts of steps and of their seconds."""
-    record = RunRecord.read_file(directory) or RunRecord("")
-    return {"step_count": record.step_count, "training_seconds": round(record.training_seconds, 3)}
-
-
 def run_member(arguments: argparse.Namespace, trainer: PreloadedTrainer, index: int) -> None:
     """Supervises one member, and exits with its trainer's exit code."""
     member = json.loads((arguments.workload / "members.json").read_text())[index]
@@ -92,15 +84,12 @@ def run_member(arguments: argparse.Namespace, trainer: PreloadedTrainer, index: 
     link_mbit = arguments.link_mbit[index % len(arguments.link_mbit)]
     conditions = {"link_mbit": link_mbit, "link_scale": arguments.link_scale, "step_seconds": arguments.step_seconds}
     append_event(output_directory, "member", index=index, **conditions, **member)
-    if not (directory / "tensorboard").exists():
-        enrol_member(arguments, member["name"], directory, output_directory)
-    link = Link(arguments.link_scale)
-    configure_proxy(directory, link)
-    if read_record(directory)["step_count"]:  # A restarted member catches up at its link's speed.
-        link.mbit.value = link_mbit
-    throttle = Throttle(member["speed"], arguments.step_seconds, lambda: setattr(link.mbit, "value", link_mbit))
+    if not (directory / "member.toml").exists():
+        enrol_member(arguments, member["name"], directory)
+    configure_proxy(directory, Link(link_mbit, arguments.link_scale, output_directory))
+    throttle, sampler = Throttle(member["speed"], arguments.step_seconds), ActivitySampler(output_directory)
     flags = [f"--directory={directory}", f"--data={arguments.workload / member['name']}.jsonl.gz"]
-    run_trainer = functools.partial(trainer.run_entry_point, flags, throttle, member["attack"])
+    run_trainer = functools.partial(trainer.run_entry_point, flags, throttle, sampler, member["attack"])
     # An agent that the trainer starts logs only warnings, and the report needs its outcomes.
     command = ["sparsemerge", "member", "agent", "--exit-with-stdin", "--log-format=json", "--directory", directory]
     with (
@@ -108,7 +97,7 @@ def run_member(arguments: argparse.Namespace, trainer: PreloadedTrainer, index: 
         subprocess.Popen(command, stdin=subprocess.PIPE, stderr=log) as agent,
     ):
         wait_for_agent(agent, directory)
-        sys.exit(supervise_function(run_trainer, output_directory, lambda: read_record(directory)))
+        sys.exit(supervise_function(run_trainer, output_directory, agent.pid))
 
 
 def run_members(arguments: argparse.Namespace, trainer_flags: list[str]) -> bool:

@@ -68,8 +68,7 @@ def create_run(arguments: argparse.Namespace) -> None:
     while sum(row["state"] == "active" for row in query_cluster(arguments, "status")["members"]) < member_count:
         time.sleep(POLL_INTERVAL_SECONDS)
     time.sleep(arguments.start_delay)
-    map_bytes = sum(path.stat().st_size for path in arguments.adapter.glob("coordinate_map.*"))
-    append_event(arguments.output, "create", map_bytes=map_bytes)
+    append_event(arguments.output, "create")
     run_command(arguments, "run", "create", "--adapter", arguments.adapter, *arguments.run_flags)
 
 

@@ -7,12 +7,13 @@ import os
 import signal
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import numpy
 import torch
+from activity import ActivitySampler
 from peft import PeftConfig
 
 from sparsemerge.agent.client import AgentClient, Task
@@ -37,7 +38,7 @@ SLICE_SECONDS, LATEST_WAKE_UP_SECONDS = 0.007, 0.1
 
 
 class PreloadedTrainer:
-    """Loads the model, tokenizer and coordinate map of the run's initial adapter, which forked processes then share."""
+    """Loads the model and tokenizer of the run's initial adapter, which forked processes then share."""
 
     def __init__(self, adapter_directory: Path, flags: list[str], has_small_share: bool) -> None:
         # Thread pools do not survive a fork.
@@ -58,7 +59,9 @@ class PreloadedTrainer:
         self._trainer.optimizer.state.clear()
         release_memory()
 
-    def run_entry_point(self, member_flags: list[str], throttle: "Throttle", attack: str | None) -> None:
+    def run_entry_point(
+        self, member_flags: list[str], throttle: "Throttle", sampler: ActivitySampler, attack: str | None
+    ) -> None:
         """Runs `sparsemerge-train`. Call it once, in a forked process."""
 
         def get_trainer(*_: object) -> tuple[object, object]:
@@ -67,9 +70,9 @@ class PreloadedTrainer:
                 # The held-out sample equals four default steps, but 32 of this workload. This gives one sequence.
                 contract_training.EVALUATION_TOKEN_COUNT = 1
             throttle.install_limit(self._step_seconds)
+            sampler.start_sampling()
             return self._trainer, self._tokenizer
 
-        CoordinateMap.read_file = lambda *_: self._map
         contract_training.load_trainer = get_trainer
         if attack:
             install_attack(attack)
@@ -98,12 +101,12 @@ class Throttle:
     The other threads only poll and copy, at intervals of wall-clock time. They run beside it, as on a second core.
     """
 
-    def __init__(self, speed: float, step_seconds: float | None, start_link: Callable[[], None]) -> None:
-        self._speed, self._step_seconds, self._start_link = speed, step_seconds, start_link
+    def __init__(self, speed: float, step_seconds: float | None) -> None:
+        self._speed, self._step_seconds = speed, step_seconds
         self._mean_seconds = self._thread_seconds = self._resume_time = 0.0
 
     def install_limit(self, initial_seconds: float) -> None:
-        """Times all later steps of this process. The limits begin with the first."""
+        """Times all later steps of this process. The limit begins with the first."""
         iterate_steps = Round.iterate_steps
         weights = (max(NEWEST_STEP_WEIGHT, 1 / step_count) for step_count in itertools.count(1))
 
@@ -111,7 +114,6 @@ class Throttle:
             for index in iterate_steps(current_round):
                 if not self._mean_seconds:
                     self._mean_seconds, self._thread_seconds = initial_seconds, time.thread_time()
-                    self._start_link()
                     signal.signal(signal.SIGPROF, self._pause_thread)
                     signal.setitimer(signal.ITIMER_PROF, SLICE_SECONDS)
                 start_time = time.thread_time()
