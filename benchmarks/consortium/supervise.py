@@ -47,7 +47,7 @@ def supervise_function(function: Callable[[], None], output_directory: Path, age
             usage = {name: _read_usage(process_id) | states[name] for name, process_id in process_ids.items()}
             append_event(output_directory, "sample", machine=_read_machine_usage(), **usage)
             sample_time = time.monotonic() + SAMPLE_INTERVAL_SECONDS
-        process.join(STATE_INTERVAL_SECONDS)
+        time.sleep(STATE_INTERVAL_SECONDS)  # After an exec, join ignores its timeout.
     append_event(output_directory, "exit", code=process.exitcode)
     return process.exitcode
 
