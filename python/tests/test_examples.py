@@ -1,12 +1,15 @@
 """Which tokens each kind of record trains."""
 
+import itertools
 import random
+from unittest import mock
 
 import pytest
 import tokenizers
 from transformers import AutoTokenizer, PreTrainedTokenizerFast
 
 from sparsemerge import SparsemergeError
+from sparsemerge.training.contract_training import iterate_training_examples
 from sparsemerge.training.examples import IGNORED_LABEL, ExampleEncoder
 
 MESSAGES = [
@@ -67,6 +70,16 @@ def test_a_window_counts_as_its_share_of_a_passage(tokenizer):
     list(encoder.iterate_examples([{"text": text}, {"text": "Clause."}], random.Random(0)))
     token_count = len(tokenizer.encode(text, add_special_tokens=False)) + 1
     assert encoder.passage_count == pytest.approx(1 + 32 / token_count)
+
+
+def test_repeated_passes_over_the_passages_train_on_new_windows(tokenizer, tmp_path):
+    texts = {key: "".join(f"{number} " for number in range(key * 1000, key * 1000 + 200)) for key in range(1, 21)}
+    corpus = mock.Mock(path=tmp_path / "corpus.sqlite", get_record=lambda key: {"text": texts[key]})
+    corpus.list_passages = lambda *_, limit, after=0: [key for key in texts if key > after][:limit]
+    examples = iterate_training_examples(corpus, ExampleEncoder(tokenizer, 64), "text", "position")
+    windows = [tokenizer.decode(example.input_ids[1:]) for example in itertools.islice(examples, 5 * len(texts))]
+    numbers = [number for window in windows for number in window.split()[1:-1]]
+    assert len(set(numbers)) == len(numbers) > 5 * len(windows)
 
 
 def test_completion_trains_the_response_and_eos(tokenizer):

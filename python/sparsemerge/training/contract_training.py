@@ -20,7 +20,7 @@ from sparsemerge.errors import RunReplacedBeforeTrainingError, SparsemergeError
 from sparsemerge.member import Member
 from sparsemerge.privacy.requirement import is_privacy_required
 from sparsemerge.training import coordinate_map
-from sparsemerge.training.examples import Example, ExampleEncoder
+from sparsemerge.training.examples import Example, ExampleEncoder, Record
 from sparsemerge.training.language_model import ModelOptions, load_trainer
 from sparsemerge.training.passage_order import (
     PositionCheckpoint,
@@ -42,6 +42,8 @@ EVALUATION_TOKEN_COUNT = 4096
 MAXIMUM_DECLARED_RATIO = 50
 # Curves have a point for every round below this one, and at most half as many for all later rounds together.
 DENSE_CURVE_LENGTH = 4096
+# Each pass moves a passage's window by this share of it. The golden ratio keeps any number of windows far apart.
+WINDOW_STRIDE = 0.618034
 
 
 def train_on_corpus(
@@ -138,8 +140,14 @@ def iterate_training_examples(
     corpus: Corpus, encoder: ExampleEncoder, objective: str, position_name: str
 ) -> Iterator[Example]:
     """Yields examples of all passages in turn, from the position in the file `position_name` beside the corpus."""
-    keys = iterate_passage_keys(corpus, objective, corpus.path.parent / position_name)
-    return encoder.iterate_examples(map(corpus.get_record, keys), random.Random())
+
+    def iterate_records() -> Iterator[Record]:
+        offset, previous_key = random.Random().random(), 0
+        for key in iterate_passage_keys(corpus, objective, corpus.path.parent / position_name):
+            offset, previous_key = offset + WINDOW_STRIDE * (key <= previous_key), key
+            yield corpus.get_record(key) | {"window_position": (offset + random.Random(key).random()) % 1}
+
+    return encoder.iterate_examples(iterate_records(), random.Random())
 
 
 def sample_held_out_examples(

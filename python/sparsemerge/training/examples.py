@@ -84,7 +84,7 @@ class ExampleEncoder:
         A long text gives a random window. Any other record loses its end, so that a response keeps its whole prompt.
         """
         if "text" in record:
-            example = self._create_text_example(self._encode_passage(record["text"], self._text_limit, generator))
+            example = self._create_text_example(self._encode_passage(record, self._text_limit, generator))
             return example if example.count_targets() else None
         try:
             turns = self._encode_turns(record, generator)
@@ -110,7 +110,7 @@ class ExampleEncoder:
         for record in records:
             if "text" in record:
                 # The window of a long text ends where a sequence ends. A short text continues in the next sequence.
-                tokens += self._encode_passage(record["text"], limit + -len(tokens) % limit, generator)
+                tokens += self._encode_passage(record, limit + -len(tokens) % limit, generator)
                 while len(tokens) >= limit:
                     yield self._create_text_example(tokens[:limit])
                     del tokens[:limit]
@@ -138,10 +138,14 @@ class ExampleEncoder:
             return [generator.choice([turn for turn in turns if turn.response_start < self._token_limit] or turns)]
         return turns
 
-    def _encode_passage(self, text: str, token_limit: int, generator: random.Random) -> list[int]:
-        """Returns a random window of the text and its separator: EOS, or an empty line if the tokenizer has none."""
-        tokens = self._encode_text(text) + (self._eos or self._encode_text("\n\n"))
-        start = generator.randint(0, max(0, len(tokens) - token_limit))
+    def _encode_passage(self, record: Record, token_limit: int, generator: random.Random) -> list[int]:
+        """Returns a window of the text and its separator: EOS, or an empty line if the tokenizer has none.
+
+        The window is random unless the record has a `window_position` in [0, 1).
+        """
+        tokens = self._encode_text(record["text"]) + (self._eos or self._encode_text("\n\n"))
+        start_count, position = max(0, len(tokens) - token_limit) + 1, record.get("window_position")
+        start = generator.randrange(start_count) if position is None else int(position * start_count)
         self.passage_count += min(1, token_limit / len(tokens))
         return tokens[start : start + token_limit]
 
