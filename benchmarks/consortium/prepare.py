@@ -9,12 +9,11 @@ from pathlib import Path
 import numpy
 from transformers import AutoTokenizer
 
+from sparsemerge.documents.corpus_scan import PASSAGE_LENGTH
 from sparsemerge.simulation.dataset_cache import load_cached_dataset
 from sparsemerge.simulation.options import SimulationOptions
 from sparsemerge.simulation.population import create_members
 
-# A member's text is stored as sections, each of which counts as a contract, so that every member can hold some out.
-SECTION_SEQUENCE_COUNT = 8
 SIZE_SPREAD = 4
 ATTACKS = ("flip", "noise", "wide-spike", "inflate")
 
@@ -28,10 +27,13 @@ def write_workload(options: SimulationOptions, directory: Path) -> None:
     attacks, rows = itertools.cycle(ATTACKS), []
     for member in create_members(options, len(dataset.train)):
         tokens = dataset.train.tokens[member.rows.start : member.rows.stop]
-        sections = numpy.array_split(tokens, max(1, len(tokens) // SECTION_SEQUENCE_COUNT))
+        # Each section counts as a contract, so that a member can hold some out. A longer one would end in a short
+        # passage, which the trainer draws as often as a whole one.
+        text = tokenizer.decode(tokens.flatten(), skip_special_tokens=True)
+        sections = [text[start : start + PASSAGE_LENGTH] for start in range(0, len(text), PASSAGE_LENGTH)]
         with gzip.open(directory / f"{member.name}.jsonl.gz", "wt", encoding="utf-8") as file:
             for section in sections:
-                print(json.dumps({"text": tokenizer.decode(section.flatten(), skip_special_tokens=True)}), file=file)
+                print(json.dumps({"text": section}), file=file)
         attack = next(attacks) if member.is_hostile else None
         rows.append({"name": member.name, "contracts": len(sections), "speed": member.speed, "attack": attack})
     (directory / "members.json").write_text(json.dumps(rows))

@@ -1,16 +1,19 @@
 """Summarizes one run as JSON, plots its loss, and writes the tables of where its time went."""
 
 import argparse
+import bisect
+import collections
+import contextlib
 import csv
 import json
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import numpy
 from logs import ProcessLog, Record, RunLogs, get_start_time
 from matplotlib.figure import Figure
-from time_tables import format_tables
+from time_tables import format_tables, list_saved_uploads, list_selections
 
 MEMBER_FIGURES = ("training_fraction", "fastest_step_seconds", "step_count", "saved_count", "peak_rss_bytes")
 
@@ -45,6 +48,17 @@ def summarize_member(log: ProcessLog, run: RunLogs) -> Record:
     }
 
 
+def iterate_step_delays(log: ProcessLog) -> Iterator[float]:
+    """Yields the seconds from the end of each round's steps until a saved update is selected from their residual."""
+    saved_rounds = {record["round"] for record in list_saved_uploads(log)}
+    selection_times = sorted(record["time"] for record in list_selections(log) if record["round"] in saved_rounds)
+    acceptance_times = [record["time"] for record in log.events["delta accepted"]]
+    for record in log.events["round"]:
+        with contextlib.suppress(IndexError):  # The run has ended first.
+            acceptance_time = acceptance_times[bisect.bisect(acceptance_times, record["time"])]
+            yield selection_times[bisect.bisect_left(selection_times, acceptance_time)] - record["time"]
+
+
 def create_report(run: RunLogs, target_loss: float) -> Record:
     """Times are relative to `run create`, unless their name says otherwise."""
     losses = {record["version"]: round(record["loss"], 4) for record in run.operator.events["loss"]}
@@ -61,6 +75,10 @@ def create_report(run: RunLogs, target_loss: float) -> Record:
         "final_loss": losses.get(max(times)),
         "token_count": sum(row["token_count"] for row in rows),
         "version_interval_seconds": compute_quantiles(numpy.diff(list(times.values()))),
+        "step_delay_seconds": compute_quantiles(delay for log in run.members for delay in iterate_step_delays(log)),
+        "upload_outcomes": collections.Counter(
+            record["outcome"] or "interrupted" for log in run.members for record in log.events["upload ended"]
+        ),
         "server_peak_rss_bytes": {log.name: log.get_peak_rss() for log in run.servers},
         "honest_members": {
             key: compute_quantiles(row[key] for row in rows if not row["attack"]) for key in MEMBER_FIGURES
