@@ -48,8 +48,8 @@ func newMachine(addRevocations func(protocol.Revocations)) *machine {
 func (m *machine) ApplyCommand(content []byte) []byte {
 	var command round.Command
 	if err := json.Unmarshal(content, &command); err != nil || !command.IsSupported() {
-		if result, isApplied := m.applyEarlierCommand(content); isApplied {
-			return result
+		if m.applyEarlierCommand(content) {
+			return nil
 		}
 		panic(fmt.Sprintf("log entry %.200q is not a command of format version %d; upgrade this replica: %v", content, round.FormatVersion, err))
 	}
@@ -78,10 +78,6 @@ func (m *machine) ApplyCommand(content []byte) []byte {
 		sendSignal(m.evaluations)
 	}
 	m.mutex.Unlock()
-	return encodeResult(result)
-}
-
-func encodeResult(result any) []byte {
 	encoded, err := json.Marshal(result)
 	if err != nil {
 		panic(fmt.Sprintf("encode command result: %v", err))

@@ -8,29 +8,29 @@ import (
 
 	"sparsemerge/internal/coordinator/legacy"
 	"sparsemerge/internal/coordinator/round"
-	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
 )
 
-// applyEarlierCommand applies content if it is a command of an earlier release.
-func (m *machine) applyEarlierCommand(content []byte) (result []byte, isApplied bool) {
+// applyEarlierCommand applies content if it is a command of an earlier release. Its proposer runs that release, and computes
+// the result itself.
+func (m *machine) applyEarlierCommand(content []byte) (isSupported bool) {
 	var command legacy.Command
 	if err := json.Unmarshal(content, &command); err != nil || !command.IsSupported() {
-		return nil, false
+		return false
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.earlierState == nil {
-		return encodeResult(round.Result{Refusal: protocol.NewRefusal(protocol.CodeUnavailable, "the cluster was upgraded during the request")}), true
+		return true
 	}
-	result = encodeResult(m.earlierState.ApplyCommand(&command))
+	m.earlierState.ApplyCommand(&command)
 	if command.Restore != nil {
 		m.unlistedBlobs = m.earlierState.ListBlobs()
 	}
 	if command.RevokeCertificates != nil || command.Restore != nil {
 		m.addRevocations(m.earlierState.Revocations)
 	}
-	return result, true
+	return true
 }
 
 func (m *machine) restoreEarlierSnapshot(content []byte) error {

@@ -1,9 +1,7 @@
 package legacy
 
 import (
-	"maps"
 	"math"
-	"time"
 
 	"sparsemerge/internal/format/protocol"
 )
@@ -22,7 +20,7 @@ type Activity struct {
 // observeRunCreation starts the history of a new run, and ends the automatic suspensions of the previous one.
 func (s *State) observeRunCreation(log auditor) {
 	if s.HasFormat(ReservationFormatVersion) {
-		s.Audit.Activity = Activity{EarlierRefusals: s.Audit.getTotals()}
+		s.Audit.Activity = Activity{EarlierRefusals: s.Audit.GetTotals()}
 		s.endSuspensions(log, math.MaxUint32)
 	}
 }
@@ -69,31 +67,14 @@ func (s *State) updateActivity(member uint32, update func(*MemberActivity)) {
 	s.Audit.Activity.Members[member] = activity
 }
 
-// updateRefusals replaces the member's map of refusals, so that a status may share the previous one.
+// updateRefusals has no effect below ReservationFormatVersion.
 func (s *State) updateRefusals(member uint32, code protocol.Code, update func(*protocol.MemberRefusals)) {
 	s.updateActivity(member, func(activity *MemberActivity) {
+		if activity.Refusals == nil {
+			activity.Refusals = map[protocol.Code]protocol.MemberRefusals{}
+		}
 		refusals := activity.Refusals[code]
 		update(&refusals)
-		updated := map[protocol.Code]protocol.MemberRefusals{}
-		maps.Copy(updated, activity.Refusals)
-		updated[code] = refusals
-		activity.Refusals = updated
+		activity.Refusals[code] = refusals
 	})
-}
-
-func (s *State) observeLoggedRefusal(record *LogRefusal, now time.Time) {
-	s.updateRefusals(record.Member, record.Refusal.Code, func(refusals *protocol.MemberRefusals) {
-		*refusals = protocol.MemberRefusals{Count: refusals.Count + 1, LastRound: record.Round, LastTime: now, LastMessage: truncateDetail(record.Refusal.Message)}
-	})
-}
-
-func (s *State) observeCountedRefusals(member uint32, counts protocol.RefusalCounts) {
-	s.updateActivity(member, func(activity *MemberActivity) { activity.StaleCount += counts.StaleCount })
-	for code, count := range counts.Refusals {
-		s.updateRefusals(member, code, func(refusals *protocol.MemberRefusals) { refusals.Count += count })
-	}
-}
-
-func (a *AuditLog) getTotals() protocol.RefusalCounts {
-	return protocol.RefusalCounts{Refusals: maps.Clone(a.RefusalCounts), StaleCount: a.StaleCount}
 }

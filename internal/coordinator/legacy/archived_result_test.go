@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/coordinator/legacy"
-	"sparsemerge/internal/coordinator/legacy/regression"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
@@ -21,7 +20,7 @@ func TestArchivedRunOfTheFirstReleasesDeliversItsBestVersionIfTheLastIsClearlyWo
 		archived := state.Runs[0]
 		for version, change := range []float64{0, -0.5, lastChange} {
 			archived.Losses.Final = append(archived.Losses.Final,
-				regression.LossPoint{Version: uint32(version), Loss: 3 + change, Change: change, ReportCount: 6, Representative: true})
+				protocol.LossPoint{Version: uint32(version), Loss: 3 + change, Change: change, ReportCount: 6, Representative: true})
 		}
 		converted, err := state.ConvertState()
 		require.NoError(t, err)

@@ -4,49 +4,18 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
-	"time"
 
-	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
 
-const (
-	// recordLimit is how many refusals, and how many state losses, are logged per member and round.
-	recordLimit       = 8
-	maximumDetailSize = 1000
-)
+// recordLimit is how many refusals, and how many state losses, are logged per member and round.
+const recordLimit = 8
 
-// AuditLog is a list of archived blobs followed by the records that are still in the state.
+// AuditLog differs from round.AuditLog in its Activity.
 type AuditLog struct {
-	Archives []AuditArchive         `json:"archives"`
-	Pending  []protocol.AuditRecord `json:"pending"`
-	// LastSequence is the sequence number of the newest record.
-	LastSequence uint64 `json:"last_sequence"`
-
-	RefusalCounts map[protocol.Code]uint64 `json:"refusal_counts"`
-	// UnloggedCounts are the refusals without a member and a record since the last publication.
-	UnloggedCounts map[protocol.Code]uint64 `json:"unlogged_counts"`
-	StaleCount     uint64                   `json:"stale_count"`
-
+	round.AuditLog
 	Activity Activity `json:"activity,omitzero"`
-}
-
-// AuditArchive names the blob that holds the records from FirstSequence to LastSequence.
-type AuditArchive struct {
-	FirstSequence uint64        `json:"first_sequence"`
-	LastSequence  uint64        `json:"last_sequence"`
-	Digest        digest.Digest `json:"digest"`
-}
-
-func (a *AuditLog) appendRecord(record protocol.AuditRecord, now time.Time) {
-	a.LastSequence++
-	record.Sequence, record.Time, record.Detail = a.LastSequence, now, truncateDetail(record.Detail)
-	a.Pending = append(a.Pending, record)
-}
-
-func truncateDetail(detail string) string {
-	return strings.ToValidUTF8(detail[:min(len(detail), maximumDetailSize)], "")
 }
 
 // resetAuditLimits logs one record per code and member for the refusals that were only counted, and renews the members' limits.
@@ -61,89 +30,56 @@ func (s *State) resetAuditLimits(run *Run, log auditor) {
 				log(protocol.AuditRecord{Event: protocol.EventRefusalsCounted, Run: run.ID, Round: run.GetVersion(), Member: member.ID, Code: code, Count: count})
 			}
 		}
-		member.Logged = LoggedCounts{}
+		member.Logged = round.LoggedCounts{}
 	}
 }
 
-// LogRefusal records a refused update. Beyond the member's limit it is refused itself, and the proposer counts the
-// refusal with CountRefusals instead.
-type LogRefusal struct {
-	Run     protocol.RunID   `json:"run"`
-	Round   uint32           `json:"round"`
-	Member  uint32           `json:"member"`
-	Refusal protocol.Refusal `json:"refusal"`
-}
+// LogRefusal records a refused update, up to the member's limit.
+type LogRefusal round.LogRefusal
 
-func (c *LogRefusal) computeDecision(s *State, command *Command) (decision, error) {
+func (c *LogRefusal) applyTo(s *State, log auditor) {
 	member := s.GetMember(c.Member)
 	if member.Logged.Refusals >= recordLimit {
-		return decision{}, protocol.NewRefusal(protocol.CodeTooLarge, "member %d has %d logged refusals in this round", c.Member, recordLimit)
+		return
 	}
-	return newEffect(func(log auditor) {
-		member.Logged.Refusals++
-		s.Audit.RefusalCounts[c.Refusal.Code]++
-		s.observeLoggedRefusal(c, command.Time)
-		log(protocol.AuditRecord{Event: protocol.EventRefused, Run: c.Run, Round: c.Round, Member: c.Member, Code: c.Refusal.Code, Detail: c.Refusal.Message})
-	}), nil
+	member.Logged.Refusals++
+	s.Audit.RefusalCounts[c.Refusal.Code]++
+	s.updateRefusals(c.Member, c.Refusal.Code, func(refusals *protocol.MemberRefusals) {
+		*refusals = protocol.MemberRefusals{Count: refusals.Count + 1, LastRound: c.Round, LastTime: s.commandTime, LastMessage: round.TruncateDetail(c.Refusal.Message)}
+	})
+	log(protocol.AuditRecord{Event: protocol.EventRefused, Run: c.Run, Round: c.Round, Member: c.Member, Code: c.Refusal.Code, Detail: c.Refusal.Message})
 }
 
 // CountRefusals adds the refusals and stale updates that one replica has counted without a record.
-type CountRefusals struct {
-	Counts     map[protocol.Code]uint64 `json:"counts,omitempty"`
-	StaleCount uint64                   `json:"stale_count,omitempty"`
-	// Members holds the part of the counts that belongs to members' updates. It is ignored until the state is upgraded.
-	Members map[uint32]protocol.RefusalCounts `json:"members,omitempty"`
-}
+type CountRefusals round.CountRefusals
 
-func (c *CountRefusals) computeDecision(s *State, _ *Command) (decision, error) {
-	return newEffect(func(log auditor) {
-		for code, count := range c.Counts {
-			s.Audit.RefusalCounts[code] += count
-			s.Audit.UnloggedCounts[code] += count
+func (c *CountRefusals) applyTo(s *State, log auditor) {
+	for code, count := range c.Counts {
+		s.Audit.RefusalCounts[code] += count
+		s.Audit.UnloggedCounts[code] += count
+	}
+	s.Audit.StaleCount += c.StaleCount
+	for _, member := range slices.Sorted(maps.Keys(c.Members)) {
+		counts := c.Members[member]
+		s.updateActivity(member, func(activity *MemberActivity) { activity.StaleCount += counts.StaleCount })
+		for code, count := range counts.Refusals {
+			s.updateRefusals(member, code, func(refusals *protocol.MemberRefusals) { refusals.Count += count })
 		}
-		s.Audit.StaleCount += c.StaleCount
-		for _, member := range slices.Sorted(maps.Keys(c.Members)) {
-			s.observeCountedRefusals(member, c.Members[member])
-			if s.HasFormat(PolicyFormatVersion) {
-				s.attributeRefusals(s.GetMember(member), c.Members[member].Refusals, log)
-			}
+		if s.HasFormat(PolicyFormatVersion) {
+			s.Audit.AttributeRefusals(member, &s.GetMember(member).Logged, counts.Refusals, log)
 		}
-	}), nil
-}
-
-// attributeRefusals moves counts from UnloggedCounts to member. A code's first count in a round is logged at once,
-// because the round may be far from its publication.
-func (s *State) attributeRefusals(member *Member, counts map[protocol.Code]uint64, log auditor) {
-	for _, code := range slices.Sorted(maps.Keys(counts)) {
-		count := counts[code]
-		if s.Audit.UnloggedCounts[code] -= count; s.Audit.UnloggedCounts[code] == 0 {
-			delete(s.Audit.UnloggedCounts, code)
-		}
-		if member.Logged.Counted == nil {
-			member.Logged.Counted = map[protocol.Code]uint64{}
-		}
-		if _, hasRecord := member.Logged.Counted[code]; !hasRecord {
-			log(protocol.AuditRecord{Event: protocol.EventRefusalsCounted, Member: member.ID, Code: code, Count: count})
-			count = 0
-		}
-		member.Logged.Counted[code] += count
 	}
 }
 
 // LogStateLoss records that a member's disk was lost or rolled back. A repeated report is ignored.
-type LogStateLoss struct {
-	Run    protocol.RunID     `json:"run"`
-	Member uint32             `json:"member"`
-	Loss   protocol.StateLoss `json:"loss"`
-}
+type LogStateLoss round.LogStateLoss
 
-func (c *LogStateLoss) computeDecision(s *State, _ *Command) (decision, error) {
-	run, err := s.FindRun(c.Run)
-	if err != nil {
-		return decision{}, err
+func (c *LogStateLoss) applyTo(s *State, log auditor) {
+	run := s.findRun(c.Run)
+	if run == nil {
+		return
 	}
-	member, participant := s.GetMember(c.Member), run.Participants[c.Member]
-	loss := c.Loss
+	member, participant, loss := s.GetMember(c.Member), run.Participants[c.Member], c.Loss
 	detail := fmt.Sprintf("the member's disk was last saved in round %d, the cluster saved it in round %d", loss.LocalSavedRound, loss.ClusterSavedRound)
 	if !s.HasFormat(StateMarkFormatVersion) {
 		loss.Generation = 0
@@ -151,26 +87,21 @@ func (c *LogStateLoss) computeDecision(s *State, _ *Command) (decision, error) {
 		detail += fmt.Sprintf("; its unsent deltas before generation %d are lost", loss.Generation)
 	}
 	if (participant.StateLossCount > 0 && participant.LastStateLoss == loss) || member.Logged.StateLosses >= recordLimit {
-		return decision{}, nil
+		return
 	}
-	return newEffect(func(log auditor) {
-		member.Logged.StateLosses++
-		participant.StateLossCount++
-		participant.LastStateLoss = loss
-		run.Participants[c.Member] = participant
-		log(protocol.AuditRecord{Event: protocol.EventStateLoss, Run: c.Run, Member: c.Member, Detail: detail})
-	}), nil
+	member.Logged.StateLosses++
+	participant.StateLossCount++
+	participant.LastStateLoss = loss
+	run.Participants[c.Member] = participant
+	log(protocol.AuditRecord{Event: protocol.EventStateLoss, Run: c.Run, Member: c.Member, Detail: detail})
 }
 
 // ArchiveAudit replaces the oldest pending records with the blob that holds them.
-type ArchiveAudit AuditArchive
+type ArchiveAudit round.AuditArchive
 
-func (c *ArchiveAudit) computeDecision(s *State, _ *Command) (decision, error) {
-	if len(s.Audit.Pending) == 0 || s.Audit.Pending[0].Sequence != c.FirstSequence {
-		return decision{}, nil
-	}
-	return newEffect(func(auditor) {
-		s.Audit.Archives = append(s.Audit.Archives, AuditArchive(*c))
+func (c *ArchiveAudit) applyTo(s *State, _ auditor) {
+	if len(s.Audit.Pending) > 0 && s.Audit.Pending[0].Sequence == c.FirstSequence {
+		s.Audit.Archives = append(s.Audit.Archives, round.AuditArchive(*c))
 		s.Audit.Pending = slices.Clone(s.Audit.Pending[c.LastSequence-c.FirstSequence+1:])
-	}), nil
+	}
 }

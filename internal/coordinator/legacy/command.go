@@ -2,10 +2,10 @@ package legacy
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"slices"
 	"time"
 
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -47,7 +47,7 @@ type Command struct {
 	CountRefusals *CountRefusals `json:"count_refusals,omitempty"`
 	ArchiveAudit  *ArchiveAudit  `json:"archive_audit,omitempty"`
 	Restore       *Restore       `json:"restore,omitempty"`
-	Upgrade       *Upgrade       `json:"upgrade,omitempty"`
+	Upgrade       *round.Upgrade `json:"upgrade,omitempty"`
 
 	RevokeCertificates *RevokeCertificates `json:"revoke_certificates,omitempty"`
 	RecordConnection   *RecordConnection   `json:"record_connection,omitempty"`
@@ -55,39 +55,32 @@ type Command struct {
 	RecordAbstention   *RecordAbstention   `json:"record_abstention,omitempty"`
 }
 
-// Result is the answer to a command.
-type Result struct {
-	Refusal *protocol.Refusal `json:"refusal,omitempty"`
-	// IsDeferred marks the Refusal of a Save that later entries decide.
-	IsDeferred bool `json:"is_deferred,omitzero"`
-	// Outcome answers Save.
-	Outcome protocol.Outcome `json:"outcome,omitempty"`
-	// Enrolment answers Enrol.
-	Enrolment protocol.Enrolment `json:"enrolment,omitzero"`
-}
-
 // auditor appends a record to the audit log.
 type auditor func(protocol.AuditRecord)
 
-// decision is the result of a command and its effect. A nil effect leaves the state unchanged.
-type decision struct {
-	result Result
-	effect func(log auditor)
-}
-
-func newEffect(effect func(log auditor)) decision {
-	return decision{effect: effect}
-}
-
-// operation decides a command without changing the state. Its errors are of type *protocol.Refusal.
+// operation is a command of a member or a coordinator. It does nothing if its release would refuse it.
 type operation interface {
-	computeDecision(s *State, command *Command) (decision, error)
+	applyTo(s *State, log auditor)
 }
 
-func (c *Command) getOperation() operation {
+// operatorOperation is a command of the operator, which may have an idempotency key and a number.
+type operatorOperation interface {
+	executeOn(s *State, log auditor) outcome
+}
+
+type outcome int
+
+const (
+	outcomeRefused outcome = iota
+	outcomeUnchanged
+	outcomeApplied
+)
+
+// getOperation returns an operation, an operatorOperation or nil.
+func (c *Command) getOperation() any {
 	for _, candidate := range []struct {
 		isSet     bool
-		operation operation
+		operation any
 	}{
 		{c.Save != nil, c.Save},
 		{c.RecordDeferral != nil, c.RecordDeferral},
@@ -130,45 +123,33 @@ func (c *Command) IsSupported() bool {
 	return c.FormatVersion >= BaseFormatVersion && c.FormatVersion <= FormatVersion && c.getOperation() != nil
 }
 
-func (s *State) decideCommand(command *Command) decision {
-	if command.IdempotencyKey != "" && slices.Contains(s.RecentKeys, command.IdempotencyKey) {
-		return decision{}
-	}
-	if command.Number != 0 && command.Number != s.CommandCount+1 {
-		return decision{result: Result{Refusal: protocol.NewRefusal(protocol.CodeOutdatedCount,
-			"%s is %d, but another command has raised it to %d; retry", protocol.QueryCommandCount, command.Number-1, s.CommandCount)}}
-	}
-	outcome, err := command.getOperation().computeDecision(s, command)
-	if refusal, isRefused := errors.AsType[*protocol.Refusal](err); isRefused {
-		return decision{result: Result{Refusal: refusal}}
-	}
-	if outcome.effect == nil && command.Number != 0 && s.HasFormat(ResultFormatVersion) {
-		outcome.effect = func(auditor) {} // It raises CommandCount, or a delayed command could undo what this one confirms.
-	}
-	if outcome.effect != nil && command.MemberKey != nil {
-		if member := s.FindMemberByKey(command.MemberKey); member == nil || member.State == protocol.MemberRevoked {
-			return decision{result: Result{Refusal: protocol.NewRefusal(protocol.CodeUnauthenticated, "the key was replaced or revoked during the request")}}
-		}
-	}
-	return outcome
-}
-
 // ApplyCommand executes a supported command.
-func (s *State) ApplyCommand(command *Command) Result {
-	outcome := s.decideCommand(command)
-	if outcome.effect == nil {
-		return outcome.result
+func (s *State) ApplyCommand(command *Command) {
+	if command.MemberKey != nil && s.findValidKey(command.MemberKey) == nil {
+		return
 	}
-	outcome.effect(func(record protocol.AuditRecord) { s.Audit.appendRecord(record, command.Time) })
-	if command.ChangeMember != nil || command.Invite != nil || command.Screen != nil {
-		s.removeInactiveVoters()
-	}
-	if command.IdempotencyKey != "" {
+	s.commandTime = command.Time
+	log := func(record protocol.AuditRecord) { s.Audit.AppendRecord(record, command.Time) }
+	switch operation := command.getOperation().(type) {
+	case *round.Upgrade:
+		if !s.HasFormat(command.FormatVersion) {
+			s.upgradeFormat(command.FormatVersion)
+			s.CommandCount = max(s.CommandCount, operation.CommandCount)
+		}
+	case operation:
+		operation.applyTo(s, log)
+	case operatorOperation:
+		if slices.Contains(s.RecentKeys, command.IdempotencyKey) || (command.Number != 0 && command.Number != s.CommandCount+1) {
+			return
+		}
+		outcome := operation.executeOn(s, log)
+		isCounted := outcome == outcomeApplied || (outcome == outcomeUnchanged && command.Number != 0 && s.HasFormat(ResultFormatVersion))
+		if !isCounted || command.IdempotencyKey == "" {
+			return
+		}
 		if s.HasFormat(ResultFormatVersion) {
 			s.CommandCount++
 		}
-		s.RecentKeys = append(s.RecentKeys, command.IdempotencyKey)
-		s.RecentKeys = s.RecentKeys[max(0, len(s.RecentKeys)-protocol.RecentKeyLimit):]
+		s.RecentKeys = append(s.RecentKeys[max(0, len(s.RecentKeys)+1-protocol.RecentKeyLimit):], command.IdempotencyKey)
 	}
-	return outcome.result
 }

@@ -16,11 +16,7 @@ func (r *Run) convertEvaluation() round.Evaluation {
 	if r.Ending == protocol.RunFinished && losses.Result == nil && losses.Votes != nil {
 		r.recordFinalResult()
 	}
-	result := r.GetResult()
-	converted.Result = &protocol.RunResult{Version: result.Version, LastVersion: result.LastVersion, IsLastUnconfirmed: result.IsLastUnconfirmed}
-	for _, point := range losses.Final {
-		converted.Curve = append(converted.Curve, protocol.LossPoint(point))
-	}
+	converted.Result, converted.Curve = new(r.GetResult()), append(converted.Curve, losses.Final...)
 	if losses.Votes == nil { // The run was archived before ResultFormatVersion.
 		converted.BestVersion, converted.FirstOpenVersion = losses.findBestVersion(), r.GetVersion()+1
 		return converted

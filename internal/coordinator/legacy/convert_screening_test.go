@@ -13,7 +13,7 @@ import (
 
 func TestAnAutomaticSuspensionBecomesAWeightLimit(t *testing.T) {
 	state := legacy.NewState()
-	state.ApplyCommand(&legacy.Command{FormatVersion: legacy.FormatVersion, Upgrade: &legacy.Upgrade{}})
+	state.ApplyCommand(&legacy.Command{FormatVersion: legacy.FormatVersion, Upgrade: &round.Upgrade{}})
 	state.ApplyCommand(&legacy.Command{CreateRun: &legacy.CreateRun{Request: protocol.RunRequest{Settings: protocol.GetDefaultRunSettings()}}})
 	state.Members = []*legacy.Member{
 		{ID: 1, Name: "screened", State: protocol.MemberSuspended, StateReason: "opposes", SuspensionEnd: 9},

@@ -19,8 +19,8 @@ const (
 
 // Losses aggregates the members' evaluations. Reports holds those of the versions that are not in Final yet.
 type Losses struct {
-	Final   []regression.LossPoint `json:"final"`
-	Reports map[uint32]reports     `json:"reports"`
+	Final   []protocol.LossPoint `json:"final"`
+	Reports map[uint32]reports   `json:"reports"`
 	// Votes takes the place of RosterCount and Trend, except in the earlier runs of a state that was upgraded.
 	Votes *Votes `json:"votes,omitempty"`
 	// RosterCount is the number of members that train, of which a majority decides. Before the first version it counts all.
@@ -41,7 +41,7 @@ type reports map[uint32]regression.Evaluation
 // aggregateReports adds the typical base loss to the typical change. Members' data differ more than versions do, so the
 // paired change is far less sensitive to which members reported than the loss itself. In a run without privacy, it omits the
 // losses on public text, and returns no point if there are no others.
-func (l *Losses) aggregateReports(version uint32) []regression.LossPoint {
+func (l *Losses) aggregateReports(version uint32) []protocol.LossPoint {
 	var baseLosses, changes []float64
 	for _, evaluation := range l.Reports[version] {
 		if l.Votes == nil || !evaluation.IsPublic || l.Votes.Tally.IsPrivate {
@@ -56,7 +56,7 @@ func (l *Losses) aggregateReports(version uint32) []regression.LossPoint {
 	if l.Votes != nil {
 		voterCount = l.Votes.Voters.CountVoters(version)
 	}
-	return []regression.LossPoint{{
+	return []protocol.LossPoint{{
 		Version: version, Loss: l.computeCenter(baseLosses) + change, Change: change,
 		ReportCount: len(changes), Representative: 2*len(changes) >= voterCount,
 	}}
@@ -77,8 +77,8 @@ func (l *Losses) computeCenter(values []float64) float64 {
 }
 
 // ListPoints returns the aggregate of every evaluated version, oldest first.
-func (l *Losses) ListPoints() []regression.LossPoint {
-	points := append([]regression.LossPoint{}, l.Final...)
+func (l *Losses) ListPoints() []protocol.LossPoint {
+	points := append([]protocol.LossPoint{}, l.Final...)
 	for _, version := range slices.Sorted(maps.Keys(l.Reports)) {
 		points = append(points, l.aggregateReports(version)...)
 	}
@@ -126,23 +126,6 @@ func (l *Losses) downsamplePoints() {
 	}
 }
 
-// getRegression returns nil unless the newest evaluated version has regressed.
-func (l *Losses) getRegression() *regression.LossRegression {
-	var current regression.LossRegression
-	if l.Votes != nil {
-		tally := l.getRecentTally()
-		current = tally.Regression
-		current.CausedPause = tally.ContinuesRegression(l.LastPause)
-	} else {
-		current = l.getRecentTrend().Regression
-		current.CausedPause = regression.IsSameRegression(current, l.LastPause)
-	}
-	if current.Version == 0 {
-		return nil
-	}
-	return &current
-}
-
 // findBestVersion returns nil if most members have evaluated no version.
 func (l *Losses) findBestVersion() *uint32 {
 	if l.Votes != nil {
@@ -160,7 +143,7 @@ func (r *Run) pauseRun(cause regression.LossRegression, log auditor) {
 }
 
 // findCurrentLoss returns the newest representative point, because only the fastest members may have evaluated a later one.
-func findCurrentLoss(points []regression.LossPoint) (current *regression.LossPoint) {
+func findCurrentLoss(points []protocol.LossPoint) (current *protocol.LossPoint) {
 	for _, point := range points {
 		if current == nil || point.Representative || !current.Representative {
 			current = &point
@@ -176,36 +159,30 @@ type Evaluate struct {
 	Evaluation regression.Evaluation `json:"evaluation"`
 }
 
-func (c *Evaluate) computeDecision(s *State, _ *Command) (decision, error) {
-	run, err := s.FindRun(c.Run)
-	if err != nil {
-		return decision{}, err
+func (c *Evaluate) applyTo(s *State, log auditor) {
+	run, version := s.GetLastRun(), c.Evaluation.Version
+	if run == nil || run.ID != c.Run || version > run.GetVersion() {
+		return
 	}
-	version := c.Evaluation.Version
-	if err := run.CheckPublished(version); err != nil {
-		return decision{}, err
+	if _, isReported := run.Losses.Reports[version][c.Member]; isReported {
+		return
 	}
-	if run == s.GetLastRun() && run.Losses.Votes != nil {
-		return c.decideVote(s, run), nil
-	}
-	if run != s.GetLastRun() || !s.acceptsReports(run, version) || s.GetMember(c.Member).State != protocol.MemberActive {
-		return decision{}, nil
-	}
-	existing := run.Losses.Reports[version]
-	if existing == nil {
-		existing = reports{}
-	}
-	if _, isReported := existing[c.Member]; isReported {
-		return decision{}, nil
-	}
-	return newEffect(func(log auditor) {
-		existing[c.Member] = regression.Evaluation{Version: version, Loss: c.Evaluation.Loss, BaseLoss: c.Evaluation.BaseLoss}
-		run.Losses.Reports[version] = existing
+	if run.Losses.Votes != nil {
+		c.addVote(s, run)
+	} else if s.acceptsReports(run, version) && s.GetMember(c.Member).State == protocol.MemberActive {
+		run.Losses.addReport(c.Member, regression.Evaluation{Version: version, Loss: c.Evaluation.Loss, BaseLoss: c.Evaluation.BaseLoss})
 		if s.HasFormat(StateMarkFormatVersion) && run.GetVersion() == 0 {
 			run.Losses.RosterCount = len(s.Members)
 		}
 		if s.HasFormat(ReservationFormatVersion) && !s.HasFormat(PolicyFormatVersion) {
 			run.pauseOnRegression(log)
 		}
-	}), nil
+	}
+}
+
+func (l *Losses) addReport(member uint32, report regression.Evaluation) {
+	if l.Reports[report.Version] == nil {
+		l.Reports[report.Version] = reports{}
+	}
+	l.Reports[report.Version][member] = report
 }

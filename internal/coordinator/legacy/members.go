@@ -1,12 +1,14 @@
 package legacy
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
@@ -41,7 +43,7 @@ type Member struct {
 	StateMark protocol.StateMark `json:"state_mark,omitzero"`
 
 	// Logged counts the audit records that the member has caused since the last publication.
-	Logged LoggedCounts `json:"logged,omitzero"`
+	Logged round.LoggedCounts `json:"logged,omitzero"`
 }
 
 // setSuspended changes the suspension of a member that is not revoked.
@@ -56,31 +58,22 @@ func (m *Member) setSuspended(isSuspended bool) {
 	}
 }
 
-// LoggedCounts are the quantities behind a member's audit limits.
-type LoggedCounts struct {
-	Refusals    int `json:"refusals,omitempty"`
-	Rotations   int `json:"rotations,omitempty"`
-	StateLosses int `json:"state_losses,omitempty"`
-	StateMarks  int `json:"state_marks,omitempty"`
-	// Counted has each code with a record of counted refusals, and the count since that record.
-	Counted map[protocol.Code]uint64 `json:"counted,omitempty"`
-}
-
 // FindMemberByKey returns the member whose current key is key, or nil. The member may be revoked.
 func (s *State) FindMemberByKey(key ed25519.PublicKey) *Member {
 	return s.membersByKey[string(key)]
 }
 
+// findValidKey returns the member that key authenticates, or nil.
+func (s *State) findValidKey(key ed25519.PublicKey) *Member {
+	if member := s.membersByKey[string(key)]; member != nil && member.State != protocol.MemberRevoked {
+		return member
+	}
+	return nil
+}
+
 // GetMember returns the member with an id that the state has issued.
 func (s *State) GetMember(id uint32) *Member {
 	return s.Members[id-1]
-}
-
-func (s *State) findMemberByName(name string) (*Member, error) {
-	if member := s.membersByName[name]; member != nil {
-		return member, nil
-	}
-	return nil, protocol.NewRefusal(protocol.CodeNotFound, "member %q does not exist", name)
 }
 
 func (s *State) setKey(member *Member, key ed25519.PublicKey) {
@@ -92,133 +85,82 @@ func (s *State) setKey(member *Member, key ed25519.PublicKey) {
 }
 
 // Invite registers invitations, all or none.
-type Invite struct {
-	Invitations []protocol.InvitationRequest `json:"invitations"`
-}
+type Invite round.Invite
 
-func (c *Invite) computeDecision(s *State, _ *Command) (decision, error) {
-	memberCount := len(s.Members)
-	names := map[string]bool{}
+func (c *Invite) executeOn(s *State, log auditor) outcome {
+	memberCount, names := len(s.Members), map[string]bool{}
 	for _, invitation := range c.Invitations {
-		if err := s.checkInvitation(invitation); err != nil {
-			return decision{}, err
+		isKnown := s.membersByName[invitation.Name] != nil
+		if protocol.ValidateName(invitation.Name) != nil || names[invitation.Name] || isKnown != invitation.Reinvite || (!isKnown && invitation.ContractCount == 0) {
+			return outcomeRefused
 		}
-		if names[invitation.Name] {
-			return decision{}, protocol.NewRefusal(protocol.CodeConflict, "member %q is listed twice", invitation.Name)
-		}
-		names[invitation.Name] = true
-		if !invitation.Reinvite {
+		if names[invitation.Name] = true; !isKnown {
 			memberCount++
 		}
 	}
 	if memberCount > protocol.MaximumMemberCount {
-		return decision{}, protocol.NewRefusal(protocol.CodeTooLarge, "%d members exceed the limit of %d", memberCount, protocol.MaximumMemberCount)
+		return outcomeRefused
 	}
-	return newEffect(func(log auditor) {
-		for _, invitation := range c.Invitations {
-			member := s.membersByName[invitation.Name]
-			if member == nil {
-				member = &Member{ID: uint32(len(s.Members) + 1), Name: invitation.Name}
-				s.Members = append(s.Members, member)
-				s.membersByName[member.Name] = member
-			}
-			s.setKey(member, nil)
-			member.RotatedKeys = nil
-			s.excludeMember(member.ID)
-			isSuspended := s.HasFormat(ResultFormatVersion) && (member.State == protocol.MemberSuspended || member.EnrolsSuspended)
-			if member.State, member.EnrolsSuspended = protocol.MemberInvited, isSuspended; !isSuspended {
-				member.StateReason, member.SuspensionEnd = "", 0
-			}
-			s.cancelWithdrawal(member.ID)
-			member.TokenDigest, member.InvitationExpiry = invitation.TokenDigest, invitation.ExpiresAt
-			if invitation.ContractCount > 0 {
-				member.ContractCount = invitation.ContractCount
-			}
-			log(protocol.AuditRecord{
-				Event: protocol.EventInvited, Member: member.ID, Detail: fmt.Sprintf("%s, %d contracts", member.Name, member.ContractCount),
-			})
+	for _, invitation := range c.Invitations {
+		member := s.membersByName[invitation.Name]
+		if member == nil {
+			member = &Member{ID: uint32(len(s.Members) + 1), Name: invitation.Name}
+			s.Members = append(s.Members, member)
+			s.membersByName[member.Name] = member
 		}
-	}), nil
-}
-
-func (s *State) checkInvitation(invitation protocol.InvitationRequest) error {
-	if err := protocol.ValidateName(invitation.Name); err != nil {
-		return err
+		s.setKey(member, nil)
+		member.RotatedKeys = nil
+		s.excludeMember(member.ID)
+		isSuspended := s.HasFormat(ResultFormatVersion) && (member.State == protocol.MemberSuspended || member.EnrolsSuspended)
+		if member.State, member.EnrolsSuspended = protocol.MemberInvited, isSuspended; !isSuspended {
+			member.StateReason, member.SuspensionEnd = "", 0
+		}
+		s.cancelWithdrawal(member.ID)
+		member.TokenDigest, member.InvitationExpiry = invitation.TokenDigest, invitation.ExpiresAt
+		member.ContractCount = cmp.Or(invitation.ContractCount, member.ContractCount)
+		log(protocol.AuditRecord{Event: protocol.EventInvited, Member: member.ID, Detail: fmt.Sprintf("%s, %d contracts", member.Name, member.ContractCount)})
 	}
-	_, err := s.findMemberByName(invitation.Name)
-	switch {
-	case invitation.Reinvite:
-		return err
-	case err == nil:
-		return protocol.NewRefusal(protocol.CodeConflict, "member %q already exists; reinvite it to replace its invitation or key", invitation.Name)
-	case invitation.ContractCount == 0:
-		return protocol.NewRefusal(protocol.CodeMalformed, "contract_count of member %q must be positive", invitation.Name)
-	}
-	return nil
+	s.removeInactiveVoters()
+	return outcomeApplied
 }
 
 // Enrol binds a key to an invitation.
-type Enrol struct {
-	TokenDigest digest.Digest     `json:"token_digest"`
-	PublicKey   ed25519.PublicKey `json:"public_key"`
-}
+type Enrol round.Enrol
 
-func (c *Enrol) computeDecision(s *State, command *Command) (decision, error) {
-	refuse := func(cause string) (decision, error) {
-		return decision{}, protocol.NewRefusal(protocol.CodeBadInvitation, "the invitation %s; ask the operator for a new one", cause)
-	}
+func (c *Enrol) applyTo(s *State, log auditor) {
 	index := slices.IndexFunc(s.Members, func(member *Member) bool { return member.TokenDigest == c.TokenDigest })
-	if index < 0 {
-		return refuse("is unknown to this cluster or has been replaced")
+	if index < 0 || s.FindMemberByKey(c.PublicKey) != nil {
+		return
 	}
-	member := s.Members[index]
-	result := Result{Enrolment: protocol.Enrolment{Member: member.ID, Name: member.Name}}
-	switch {
-	case member.State == protocol.MemberRevoked:
-		return refuse("has been revoked")
-	case member.PublicKey.Equal(c.PublicKey):
-		return decision{result: result}, nil
-	case member.State != protocol.MemberInvited:
-		return refuse("has already been used")
-	case command.Time.After(member.InvitationExpiry):
-		return refuse("expired at " + member.InvitationExpiry.UTC().Format(time.RFC3339))
-	case s.FindMemberByKey(c.PublicKey) != nil:
-		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "the key belongs to another member; join with a new member directory")
-	}
-	return decision{result: result, effect: func(log auditor) {
+	if member := s.Members[index]; member.State == protocol.MemberInvited && !s.commandTime.After(member.InvitationExpiry) {
 		s.setKey(member, c.PublicKey)
 		member.State = protocol.MemberActive
 		member.setSuspended(member.EnrolsSuspended)
 		member.EnrolsSuspended = false
 		log(protocol.AuditRecord{Event: protocol.EventEnrolled, Member: member.ID, Detail: fmt.Sprintf("key %x", c.PublicKey)})
-	}}, nil
+	}
 }
+
+// RecordConnection records a member's first view request.
+type RecordConnection round.RecordConnection
+
+func (c *RecordConnection) applyTo(s *State, _ auditor) { s.GetMember(c.Member).HasConnected = true }
 
 // RotateKey replaces a member's key.
-type RotateKey struct {
-	OldKey ed25519.PublicKey `json:"old_key"`
-	NewKey ed25519.PublicKey `json:"new_key"`
-}
+type RotateKey round.RotateKey
 
-func (c *RotateKey) computeDecision(s *State, command *Command) (decision, error) {
-	member := s.FindMemberByKey(c.OldKey)
-	switch {
-	case member == nil || member.State == protocol.MemberRevoked:
-		return decision{}, protocol.NewRefusal(protocol.CodeUnauthenticated, "the key to rotate is no longer valid")
-	case s.FindMemberByKey(c.NewKey) != nil:
-		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "new_key is already in use")
-	case member.Logged.Rotations >= rotationLimit:
-		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "the key was rotated %d times since the last version; wait for the next", rotationLimit)
+func (c *RotateKey) applyTo(s *State, log auditor) {
+	member := s.findValidKey(c.OldKey)
+	if member == nil || s.FindMemberByKey(c.NewKey) != nil || member.Logged.Rotations >= rotationLimit {
+		return
 	}
-	return newEffect(func(log auditor) {
-		if s.HasFormat(ResultFormatVersion) {
-			member.addRotatedKey()
-			member.RotatedAt = slices.MaxFunc([]time.Time{command.Time, member.RotatedAt.Add(time.Nanosecond)}, time.Time.Compare)
-		}
-		s.setKey(member, c.NewKey)
-		member.Logged.Rotations++
-		log(protocol.AuditRecord{Event: protocol.EventKeyRotated, Member: member.ID, Detail: fmt.Sprintf("key %x", c.NewKey)})
-	}), nil
+	if s.HasFormat(ResultFormatVersion) {
+		member.addRotatedKey()
+		member.RotatedAt = slices.MaxFunc([]time.Time{s.commandTime, member.RotatedAt.Add(time.Nanosecond)}, time.Time.Compare)
+	}
+	s.setKey(member, c.NewKey)
+	member.Logged.Rotations++
+	log(protocol.AuditRecord{Event: protocol.EventKeyRotated, Member: member.ID, Detail: fmt.Sprintf("key %x", c.NewKey)})
 }
 
 // addRotatedKey appends the current key to RotatedKeys.
@@ -229,45 +171,36 @@ func (m *Member) addRotatedKey() {
 // ChangeMember is an operator action on a member.
 type ChangeMember protocol.MemberChange
 
-func (c *ChangeMember) computeDecision(s *State, _ *Command) (decision, error) {
-	member, err := s.findMemberByName(c.Name)
-	if err != nil {
-		return decision{}, err
+func (c *ChangeMember) executeOn(s *State, log auditor) outcome {
+	member, detail := s.membersByName[c.Name], string(c.Action)
+	if member == nil {
+		return outcomeRefused
 	}
-	changed := *member
-	changed.StateReason, changed.SuspensionEnd = truncateDetail(c.Reason), 0
-	detail := string(c.Action)
-	switch c.Action {
-	case protocol.ActionRevoke:
-		changed.State = protocol.MemberRevoked
-		if member.State == protocol.MemberSuspended && member.SuspensionEnd == 0 && s.HasFormat(ResultFormatVersion) {
-			changed.EnrolsSuspended = true
-		} else if member.SuspensionEnd != 0 { // Without its end, an automatic suspension would become permanent.
-			changed.EnrolsSuspended = false
+	canSuspend := member.State != protocol.MemberRevoked && (member.State != protocol.MemberInvited || s.HasFormat(ResultFormatVersion))
+	switch {
+	case c.Action == protocol.ActionRevoke:
+		if member.SuspensionEnd != 0 { // Without its end, an automatic suspension would become permanent.
+			member.EnrolsSuspended = false
+		} else if member.State == protocol.MemberSuspended && s.HasFormat(ResultFormatVersion) {
+			member.EnrolsSuspended = true
 		}
-	case protocol.ActionSuspend, protocol.ActionReinstate:
-		if member.State == protocol.MemberRevoked || (member.State == protocol.MemberInvited && !s.HasFormat(ResultFormatVersion)) {
-			return decision{}, protocol.NewRefusal(protocol.CodeConflict, "cannot %s member %q, which is %s", c.Action, c.Name, member.State)
-		}
-		if changed.setSuspended(c.Action == protocol.ActionSuspend); c.Action == protocol.ActionReinstate {
-			changed.StateReason = ""
-		}
-	case protocol.ActionSetWeight:
-		if c.ContractCount == 0 {
-			return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "contract_count of member %q must be positive", c.Name)
-		}
-		changed.ContractCount, changed.StateReason, changed.SuspensionEnd = c.ContractCount, member.StateReason, member.SuspensionEnd
-		detail = fmt.Sprintf("%s %d", c.Action, c.ContractCount)
-	default:
-		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "unknown member action %q", c.Action)
-	}
-	return newEffect(func(log auditor) {
-		if *member = changed; c.Action == protocol.ActionRevoke {
-			s.excludeMember(member.ID)
-		}
-		if run := s.GetLastRun(); run != nil && c.Action == protocol.ActionReinstate {
+		member.State, member.StateReason, member.SuspensionEnd = protocol.MemberRevoked, round.TruncateDetail(c.Reason), 0
+		s.excludeMember(member.ID)
+	case c.Action == protocol.ActionSuspend && canSuspend:
+		member.setSuspended(true)
+		member.StateReason, member.SuspensionEnd = round.TruncateDetail(c.Reason), 0
+	case c.Action == protocol.ActionReinstate && canSuspend:
+		member.setSuspended(false)
+		member.StateReason, member.SuspensionEnd = "", 0
+		if run := s.GetLastRun(); run != nil {
 			run.Screening.clearEvidence(member.ID)
 		}
-		log(protocol.AuditRecord{Event: protocol.EventMemberChanged, Member: member.ID, Detail: strings.TrimSuffix(detail+": "+c.Reason, ": ")})
-	}), nil
+	case c.Action == protocol.ActionSetWeight && c.ContractCount > 0:
+		member.ContractCount, detail = c.ContractCount, fmt.Sprintf("%s %d", c.Action, c.ContractCount)
+	default:
+		return outcomeRefused
+	}
+	log(protocol.AuditRecord{Event: protocol.EventMemberChanged, Member: member.ID, Detail: strings.TrimSuffix(detail+": "+c.Reason, ": ")})
+	s.removeInactiveVoters()
+	return outcomeApplied
 }

@@ -5,14 +5,6 @@ import (
 	"slices"
 )
 
-// PendingUpdate is a replicated update that is not saved, because the version would be the sum of too few updates.
-type PendingUpdate struct {
-	Update        SavedUpdate `json:"update"`
-	IsNearlyEmpty bool        `json:"is_nearly_empty,omitempty"`
-	// HasSlot is false for a nearly empty update without a reservation, which is saved only if a slot remains free.
-	HasSlot bool `json:"has_slot,omitempty"`
-}
-
 // countMissingUpdates returns how many more updates that are not nearly empty the round needs before it saves any.
 func (r *Round) countMissingUpdates() int {
 	if len(r.Saved) > 0 {

@@ -31,29 +31,27 @@ type Publish struct {
 	LegacyRecipe Recipe `json:"recipe,omitzero"`
 }
 
-func (c *Publish) computeDecision(s *State, _ *Command) (decision, error) {
+func (c *Publish) applyTo(s *State, log auditor) {
 	run, round := s.findRound(c.Run, c.Round)
 	if round == nil || !round.Closed {
-		return decision{}, nil
+		return
 	}
-	return newEffect(func(log auditor) {
-		run.addVersion(c)
-		s.observePublication(run, round, log)
-		run.retainRound(round, !s.HasFormat(ResultFormatVersion))
-		s.resetAuditLimits(run, log)
-		log(protocol.AuditRecord{
-			Event: protocol.EventPublished, Run: run.ID, Round: c.Round, TrainedSeconds: run.TrainedTime.Seconds(),
-			Detail: fmt.Sprintf("%d of %d members, scale %g, manifest %s", len(round.Saved), len(round.Roster), c.Publication.Scale, c.Manifest),
-		})
-		if run.Ending == protocol.RunStopping || run.IsComplete() {
-			run.markFinished(log)
-		}
-		if s.HasFormat(PolicyFormatVersion) {
-			s.openRound(run, c.Opening, log)
-		} else if c.LegacyPlan != nil && c.matchesRun(run) {
-			s.openLegacyRound(run, *c.LegacyPlan, min(c.SinceClose, run.GetDeadline()/10), false)
-		}
-	}), nil
+	run.addVersion(c)
+	s.observePublication(run, round, log)
+	run.retainRound(round, !s.HasFormat(ResultFormatVersion))
+	s.resetAuditLimits(run, log)
+	log(protocol.AuditRecord{
+		Event: protocol.EventPublished, Run: run.ID, Round: c.Round, TrainedSeconds: run.TrainedTime.Seconds(),
+		Detail: fmt.Sprintf("%d of %d members, scale %g, manifest %s", len(round.Saved), len(round.Roster), c.Publication.Scale, c.Manifest),
+	})
+	if run.Ending == protocol.RunStopping || run.IsComplete() {
+		run.markFinished(log)
+	}
+	if s.HasFormat(PolicyFormatVersion) {
+		s.openRound(run, c.Opening, log)
+	} else if c.LegacyPlan != nil && c.matchesRun(run) {
+		s.openLegacyRound(run, *c.LegacyPlan, min(c.SinceClose, run.GetDeadline()/10), false)
+	}
 }
 
 func (r *Run) addVersion(command *Publish) {

@@ -59,17 +59,13 @@ func (r *Round) countFreeSlots() int {
 	return count
 }
 
-// CountAvailableSlots returns how many slots of an open round the member competes for. With 0 its update must wait.
-func (s *State) CountAvailableSlots(id protocol.RunID, number, member uint32) int {
-	_, round := s.findRound(id, number)
-	switch {
-	case round == nil || round.Closed:
-		return 0
-	case round.CountReservedSlots() == 0 || round.Reservations.Awaited[member]:
+// hasSlotFor reports whether the update of member need not wait.
+func (r *Round) hasSlotFor(member uint32) bool {
+	if r.CountReservedSlots() == 0 || r.Reservations.Awaited[member] {
 		// Pending updates do not count here, so nearly empty ones cannot keep out those that minimum_updates needs.
-		return round.Descriptor.QuorumCount - len(round.Saved)
+		return r.Descriptor.QuorumCount != len(r.Saved)
 	}
-	return max(0, round.countFreeSlots())
+	return r.countFreeSlots() > 0
 }
 
 // RecordDeferral records that a member's valid update has arrived and found no slot. It does not replicate the update.
@@ -79,16 +75,14 @@ type RecordDeferral struct {
 	Member uint32         `json:"member"`
 }
 
-func (c *RecordDeferral) computeDecision(s *State, _ *Command) (decision, error) {
+func (c *RecordDeferral) applyTo(s *State, log auditor) {
 	_, round := s.findRound(c.Run, c.Round)
 	if round == nil || round.Closed || round.CountReservedSlots() == 0 || round.HasQuorumArrived() {
-		return decision{}, nil
+		return
 	}
-	_, isSaved := round.Saved[c.Member]
-	if _, isPending := round.Pending[c.Member]; isSaved || isPending || round.Reservations.Held[c.Member] {
-		return decision{}, nil
+	if !round.hasStoredUpdate(c.Member) {
+		round.markHeld(c.Member)
 	}
-	return newEffect(func(auditor) { round.markHeld(c.Member) }), nil
 }
 
 func (r *Round) markHeld(member uint32) {
@@ -110,25 +104,23 @@ type RecordContacts struct {
 	Absent  []uint32       `json:"absent,omitempty"`
 }
 
-func (c *RecordContacts) computeDecision(s *State, _ *Command) (decision, error) {
-	run, err := s.FindRun(c.Run)
-	if err != nil || run.Ending != "" || len(c.Present)+len(c.Absent) == 0 {
-		return decision{}, err
+func (c *RecordContacts) applyTo(s *State, log auditor) {
+	run := s.findRun(c.Run)
+	if run == nil || run.Ending != "" {
+		return
 	}
-	return newEffect(func(auditor) {
-		for _, member := range c.Present {
-			run.changeParticipant(member, func(participant *Participant) { participant.IsAbsent = false })
-			if run.IsAwaitingTrainers() {
-				run.Round.AwaitsTrainers = false
+	for _, member := range c.Present {
+		run.changeParticipant(member, func(participant *Participant) { participant.IsAbsent = false })
+		if run.Round != nil && !run.Round.Closed {
+			run.Round.AwaitsTrainers = false
+		}
+	}
+	for _, member := range c.Absent {
+		run.changeParticipant(member, func(participant *Participant) {
+			if participant.IsAbsent = true; s.HasFormat(ResultFormatVersion) && run.Round != nil && run.Round.Reservations.Awaited[member] {
+				participant.LastReservedRound = run.Round.Descriptor.Round
 			}
-		}
-		for _, member := range c.Absent {
-			run.changeParticipant(member, func(participant *Participant) {
-				if participant.IsAbsent = true; s.HasFormat(ResultFormatVersion) && run.Round != nil && run.Round.Reservations.Awaited[member] {
-					participant.LastReservedRound = run.Round.Descriptor.Round
-				}
-			})
-			run.releaseReservation(member)
-		}
-	}), nil
+		})
+		run.releaseReservation(member)
+	}
 }

@@ -22,58 +22,49 @@ type Restore struct {
 	CommandCount uint64 `json:"command_count,omitzero"`
 }
 
-func (c *Restore) computeDecision(s *State, command *Command) (decision, error) {
-	if len(s.Members) > 0 || len(s.Runs) > 0 {
-		return decision{}, protocol.NewRefusal(protocol.CodeConflict,
-			"the cluster has %d members and %d runs; a backup can be restored only into an empty cluster", len(s.Members), len(s.Runs))
-	}
+func (c *Restore) executeOn(s *State, log auditor) outcome {
 	restored, err := ParseState(c.State)
-	if err != nil {
-		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "backup: %v", err)
+	if err != nil || len(s.Members) > 0 || len(s.Runs) > 0 {
+		return outcomeRefused
 	}
-	return newEffect(func(log auditor) {
-		if s.HasFormat(ReservationFormatVersion) {
-			restored.upgradeFormat(s.FormatVersion)
-		}
-		restored.Revocations, _ = restored.Revocations.ComputeUnion(s.Revocations)
-		emptyCount := s.CommandCount // It started at the clock, so it exceeds the count of every earlier cluster.
-		if *s = *restored; s.HasFormat(ResultFormatVersion) {
-			s.CommandCount = max(s.CommandCount, c.CommandCount, emptyCount)
-		}
-		lastRun := s.GetLastRun()
-		isResultPending := lastRun != nil && s.IsResultPending(lastRun) && lastRun.Losses.Votes != nil
-		for _, run := range s.Runs {
-			if run.Round != nil && s.HasFormat(ResultFormatVersion) {
-				run.uncountSavedUpdates()
-			}
-			run.Ending, run.Round = protocol.RunRestored, nil
-			if settings, isUpdated := c.RunSettings[run.ID]; isUpdated && s.HasFormat(ResultFormatVersion) {
-				run.Settings = settings
-			}
-		}
-		log(protocol.AuditRecord{Event: protocol.EventRestored})
-		for _, member := range s.Members {
-			if record := c.KeyRecords[member.Name]; record.RotatedAt.After(member.RotatedAt) && s.HasFormat(ResultFormatVersion) {
-				s.repeatKeyRotation(member, record, log)
-			}
-			if member.State == protocol.MemberInvited && s.HasFormat(ResultFormatVersion) { // The invitation may have been used since.
-				s.repeatMemberChange(protocol.MemberChange{Name: member.Name, Action: actionInvalidateKey}, command, log)
-			}
-		}
-		for _, change := range c.MemberChanges {
-			s.repeatMemberChange(change, command, log)
-		}
-		if isResultPending { // No further report can arrive.
-			lastRun.recordFinalResult()
-		}
-	}), nil
-}
-
-// uncountSavedUpdates removes the unpublished round from the participants' statistics.
-func (r *Run) uncountSavedUpdates() {
-	for member := range r.Round.Saved {
-		r.changeParticipant(member, func(participant *Participant) { participant.SavedCount-- })
+	restored.commandTime = s.commandTime
+	if s.HasFormat(ReservationFormatVersion) {
+		restored.upgradeFormat(s.FormatVersion)
 	}
+	restored.Revocations, _ = restored.Revocations.ComputeUnion(s.Revocations)
+	emptyCount := s.CommandCount // It started at the clock, so it exceeds the count of every earlier cluster.
+	if *s = *restored; s.HasFormat(ResultFormatVersion) {
+		s.CommandCount = max(s.CommandCount, c.CommandCount, emptyCount)
+	}
+	lastRun := s.GetLastRun()
+	isResultPending := lastRun != nil && s.IsResultPending(lastRun) && lastRun.Losses.Votes != nil
+	for _, run := range s.Runs {
+		if run.Round != nil && s.HasFormat(ResultFormatVersion) {
+			for member := range run.Round.Saved {
+				run.changeParticipant(member, func(participant *Participant) { participant.SavedCount-- })
+			}
+		}
+		run.Ending, run.Round = protocol.RunRestored, nil
+		if settings, isUpdated := c.RunSettings[run.ID]; isUpdated && s.HasFormat(ResultFormatVersion) {
+			run.Settings = settings
+		}
+	}
+	log(protocol.AuditRecord{Event: protocol.EventRestored})
+	for _, member := range s.Members {
+		if record := c.KeyRecords[member.Name]; record.RotatedAt.After(member.RotatedAt) && s.HasFormat(ResultFormatVersion) {
+			s.repeatKeyRotation(member, record, log)
+		}
+		if member.State == protocol.MemberInvited && s.HasFormat(ResultFormatVersion) { // The invitation may have been used since.
+			s.repeatMemberChange(protocol.MemberChange{Name: member.Name, Action: actionInvalidateKey}, log)
+		}
+	}
+	for _, change := range c.MemberChanges {
+		s.repeatMemberChange(change, log)
+	}
+	if isResultPending { // No further report can arrive.
+		lastRun.recordFinalResult()
+	}
+	return outcomeApplied
 }
 
 // repeatKeyRotation replaces the backup's key of member. Without a usable key in record, the member needs an invitation.
@@ -94,7 +85,7 @@ func (s *State) repeatKeyRotation(member *Member, record KeyRecord, log auditor)
 
 // repeatMemberChange skips only a malformed change, which no cluster has confirmed. An invitation precedes every other change
 // to a member that the backup lacks.
-func (s *State) repeatMemberChange(change protocol.MemberChange, command *Command, log auditor) {
+func (s *State) repeatMemberChange(change protocol.MemberChange, log auditor) {
 	member := s.membersByName[change.Name]
 	if member != nil && member.State == protocol.MemberRevoked && (change.Action == protocol.ActionSuspend || change.Action == protocol.ActionReinstate) {
 		// The reinvitation before change has no record. The member stays revoked, and change applies to its next invitation.
@@ -102,16 +93,13 @@ func (s *State) repeatMemberChange(change protocol.MemberChange, command *Comman
 		log(protocol.AuditRecord{Event: protocol.EventMemberChanged, Member: member.ID, Detail: fmt.Sprintf("%s from the next invitation", change.Action)})
 		return
 	}
-	var repeated operation = (*ChangeMember)(&change)
+	var repeated operatorOperation = (*ChangeMember)(&change)
 	if change.Action == actionInvalidateKey {
 		// The original invitation may have been used, so this one has no token and has expired. It adds a member that the
 		// backup lacks, so that the later changes to that member apply.
 		repeated = &Invite{Invitations: []protocol.InvitationRequest{{
-			Name: change.Name, ContractCount: change.ContractCount, ExpiresAt: command.Time, Reinvite: member != nil,
+			Name: change.Name, ContractCount: change.ContractCount, ExpiresAt: s.commandTime, Reinvite: member != nil,
 		}}}
 	}
-	if outcome, err := repeated.computeDecision(s, command); err == nil && outcome.effect != nil {
-		outcome.effect(log)
-		s.removeInactiveVoters()
-	}
+	repeated.executeOn(s, log)
 }

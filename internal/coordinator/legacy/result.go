@@ -8,8 +8,8 @@ import (
 
 // GetResult returns the version that the run delivers; see journal/result-votes.md. Until that is final, it is the last
 // version unless most voters have found damage.
-func (r *Run) GetResult() RunResult {
-	result := RunResult{Version: r.GetVersion(), LastVersion: r.GetVersion()}
+func (r *Run) GetResult() protocol.RunResult {
+	result := protocol.RunResult{Version: r.GetVersion(), LastVersion: r.GetVersion()}
 	switch {
 	case r.Losses.Result != nil:
 		result.Version, result.IsLastUnconfirmed = *r.Losses.Result, r.Losses.IsLastUnconfirmed
@@ -112,56 +112,41 @@ type RecordAbstention struct {
 	Member uint32         `json:"member"`
 }
 
-func (c *RecordAbstention) computeDecision(s *State, _ *Command) (decision, error) {
-	run, err := s.FindRun(c.Run)
-	if err != nil || !s.IsResultPending(run) || run.Losses.Votes == nil {
-		return decision{}, err
+func (c *RecordAbstention) applyTo(s *State, _ auditor) {
+	run := s.findRun(c.Run)
+	if run == nil || !s.IsResultPending(run) || run.Losses.Votes == nil {
+		return
 	}
 	votes := run.Losses.Votes
-	if _, isVoter := votes.Voters[c.Member]; !isVoter || votes.Abstentions[c.Member] || run.Losses.isEvaluator(c.Member) {
-		return decision{}, nil
-	}
-	return newEffect(func(auditor) {
+	if _, isVoter := votes.Voters[c.Member]; isVoter && !run.Losses.isEvaluator(c.Member) {
 		if votes.Abstentions == nil {
 			votes.Abstentions = map[uint32]bool{}
 		}
 		votes.Abstentions[c.Member] = true
-	}), nil
+	}
 }
 
-func (l *Losses) isEvaluator(member uint32) (hasReported bool) {
-	for _, evaluations := range l.Reports {
-		if _, hasReported := evaluations[member]; hasReported {
-			return true
-		}
-	}
-	if l.Votes != nil {
-		_, hasReported = l.Votes.Tally.Baselines[member]
-	} else {
-		_, hasReported = l.Trend.ReferenceChanges[member]
-	}
-	return hasReported
+// isEvaluator requires Votes.
+func (l *Losses) isEvaluator(member uint32) bool {
+	_, hasBaseline := l.Votes.Tally.Baselines[member]
+	return hasBaseline || l.collectReporters()[member]
 }
 
 // RecordResult makes the result of a finished run final, so that everyone gets the same version. From
 // ResultFormatVersion on, the reports that precede the command select the version, and its own Version is ignored.
 type RecordResult struct {
 	Run protocol.RunID `json:"run"`
-	RunResult
+	protocol.RunResult
 }
 
-func (c *RecordResult) computeDecision(s *State, _ *Command) (decision, error) {
-	run, err := s.FindRun(c.Run)
-	if err != nil || !s.IsResultPending(run) || c.LastVersion != run.GetVersion() {
-		return decision{}, err
+func (c *RecordResult) applyTo(s *State, _ auditor) {
+	switch run := s.findRun(c.Run); {
+	case run == nil || !s.IsResultPending(run) || c.LastVersion != run.GetVersion():
+	case run.Losses.Votes != nil:
+		run.recordFinalResult()
+	default:
+		run.Losses.Result = new(c.Version)
 	}
-	return newEffect(func(auditor) {
-		if run.Losses.Votes != nil {
-			run.recordFinalResult()
-		} else {
-			run.Losses.Result = new(c.Version)
-		}
-	}), nil
 }
 
 func (r *Run) recordFinalResult() {

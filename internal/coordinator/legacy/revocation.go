@@ -6,26 +6,24 @@ import (
 	"slices"
 	"time"
 
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
 
 // RevokeCertificates adds to State.Revocations. Nothing removes a revocation.
-type RevokeCertificates struct {
-	Revocations protocol.Revocations `json:"revocations"`
-}
+type RevokeCertificates round.RevokeCertificates
 
-func (c *RevokeCertificates) computeDecision(s *State, _ *Command) (decision, error) {
+func (c *RevokeCertificates) executeOn(s *State, log auditor) outcome {
 	union, isChanged := s.Revocations.ComputeUnion(c.Revocations)
 	if !isChanged {
-		return decision{}, nil
+		return outcomeUnchanged
 	}
-	return decision{effect: func(log auditor) {
-		s.Revocations = union
-		for _, name := range slices.Sorted(maps.Keys(c.Revocations)) {
-			log(protocol.AuditRecord{
-				Event:  protocol.EventCertificatesRevoked,
-				Detail: fmt.Sprintf("%s: every certificate valid from before %s", name, union[name].UTC().Format(time.RFC3339)),
-			})
-		}
-	}}, nil
+	s.Revocations = union
+	for _, name := range slices.Sorted(maps.Keys(c.Revocations)) {
+		log(protocol.AuditRecord{
+			Event:  protocol.EventCertificatesRevoked,
+			Detail: fmt.Sprintf("%s: every certificate valid from before %s", name, union[name].UTC().Format(time.RFC3339)),
+		})
+	}
+	return outcomeApplied
 }

@@ -1,12 +1,12 @@
 package legacy
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
@@ -37,21 +37,16 @@ type Round struct {
 	Pending map[uint32]PendingUpdate `json:"pending,omitempty"`
 }
 
-// SavedUpdate is what the merge needs to know about a saved update.
-type SavedUpdate struct {
-	Digest   digest.Digest `json:"digest"`
-	Size     int           `json:"size"`
-	Checksum uint64        `json:"checksum"`
-}
+// These types have the same form in round.FormatVersion.
+type (
+	SavedUpdate   = round.SavedUpdate
+	PendingUpdate = round.PendingUpdate
+)
 
-// ListUpdates returns the saved updates, sorted by member.
-func (r *Round) ListUpdates() []protocol.SavedUpdate {
-	updates := make([]protocol.SavedUpdate, 0, len(r.Saved))
-	for member, saved := range r.Saved {
-		updates = append(updates, protocol.SavedUpdate{Member: member, Weight: r.Roster[member], Update: saved.Digest})
-	}
-	slices.SortFunc(updates, func(a, b protocol.SavedUpdate) int { return cmp.Compare(a.Member, b.Member) })
-	return updates
+func (r *Round) hasStoredUpdate(member uint32) bool {
+	_, isSaved := r.Saved[member]
+	_, isPending := r.Pending[member]
+	return isSaved || isPending
 }
 
 // GetDeadline returns the longest duration of the round.
@@ -138,21 +133,12 @@ type OpenRound struct {
 	LegacyAwaitsTrainers bool          `json:"awaits_trainers,omitzero"`
 }
 
-func (c *OpenRound) computeDecision(s *State, _ *Command) (decision, error) {
-	run, err := s.FindRun(c.Run)
-	if err != nil || run.Round != nil || c.Round != run.GetVersion()+1 || !c.matchesRun(run) {
-		return decision{}, err
+func (c *OpenRound) applyTo(s *State, log auditor) {
+	switch run := s.findRun(c.Run); {
+	case run == nil || run.Round != nil || c.Round != run.GetVersion()+1 || !c.matchesRun(run):
+	case s.HasFormat(PolicyFormatVersion):
+		s.openRound(run, c.Opening, log)
+	default:
+		s.openLegacyRound(run, c.LegacyPlan, 0, c.LegacyAwaitsTrainers)
 	}
-	return newEffect(func(log auditor) {
-		if s.HasFormat(PolicyFormatVersion) {
-			s.openRound(run, c.Opening, log)
-		} else {
-			s.openLegacyRound(run, c.LegacyPlan, 0, c.LegacyAwaitsTrainers)
-		}
-	}), nil
-}
-
-// IsAwaitingTrainers reports whether a round is open whose time does not elapse yet.
-func (r *Run) IsAwaitingTrainers() bool {
-	return r.Round != nil && r.Round.AwaitsTrainers && !r.Round.Closed
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/coordinator/legacy/regression"
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
@@ -33,7 +34,7 @@ type Run struct {
 	Manifests         []digest.Digest       `json:"manifests"`
 	TrainedRoundCount int                   `json:"trained_round_count"`
 	LastPublication   *protocol.Publication `json:"last_publication,omitempty"`
-	Retained          Retained              `json:"retained"`
+	Retained          round.Retained        `json:"retained"`
 
 	Participants map[uint32]Participant `json:"participants"`
 	Recipe       Recipe                 `json:"recipe"`
@@ -94,41 +95,13 @@ func (r *Run) GetVersion() uint32 {
 	return uint32(len(r.Manifests) - 1)
 }
 
-// GetState returns the life-cycle state.
-func (r *Run) GetState() protocol.RunState {
-	switch {
-	case r.Ending != "":
-		return r.Ending
-	case r.Paused:
-		return protocol.RunPaused
-	case r.Round == nil:
-		return protocol.RunWaiting
-	}
-	return protocol.RunRunning
-}
-
-// GetTotalRoundCount returns the number of trained rounds after which the run finishes, or 0 if that is unknown.
-func (r *Run) GetTotalRoundCount() int {
-	if r.Settings.DurationSeconds > 0 {
-		return r.PlannedRoundCount
-	}
-	return r.Settings.Rounds
-}
-
-// GetProgress returns the share of the run's duration, or else of its rounds, that is trained.
-func (r *Run) GetProgress() float64 {
-	switch total := r.GetTotalRoundCount(); {
-	case total > 0 && r.TrainedRoundCount >= total:
-		return 1
-	case r.Settings.DurationSeconds > 0:
-		return min(1, r.TrainedTime.Seconds()/r.Settings.DurationSeconds)
-	default:
-		return float64(r.TrainedRoundCount) / float64(total)
-	}
-}
-
 // IsComplete reports whether the run has trained for its rounds or its duration.
-func (r *Run) IsComplete() bool { return r.GetProgress() == 1 }
+func (r *Run) IsComplete() bool {
+	if duration := r.Settings.DurationSeconds; duration > 0 {
+		return (r.PlannedRoundCount > 0 && r.TrainedRoundCount >= r.PlannedRoundCount) || r.TrainedTime.Seconds()/duration >= 1
+	}
+	return r.Settings.Rounds > 0 && r.TrainedRoundCount >= r.Settings.Rounds
+}
 
 // GetDeadline returns the longest duration of a round that opens now.
 func (r *Run) GetDeadline() time.Duration {
@@ -159,75 +132,61 @@ type CreateRun struct {
 	SourceManifest digest.Digest `json:"source_manifest,omitzero"`
 }
 
-func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
-	if _, err := s.FindRun(c.Request.Run); err == nil {
-		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "run %s already exists", c.Request.Run)
-	}
+func (c *CreateRun) executeOn(s *State, log auditor) outcome {
 	previous := s.GetLastRun()
-	if previous != nil && previous.Ending != protocol.RunFinished && previous.Ending != protocol.RunRestored {
-		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "run %q is %s; stop it with `sparsemerge run stop` first", previous.Name, previous.GetState())
+	hasEnded := previous == nil || previous.Ending == protocol.RunFinished || previous.Ending == protocol.RunRestored
+	if s.findRun(c.Request.Run) != nil || !hasEnded || (previous != nil && s.HasFormat(ResultFormatVersion) && s.IsResultPending(previous)) {
+		return outcomeRefused
 	}
-	if previous != nil && s.HasFormat(ResultFormatVersion) && s.IsResultPending(previous) {
-		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "run %q has just finished, and its result is not final yet; repeat the command", previous.Name)
+	var baselines map[uint32]regression.Baseline
+	if previous != nil {
+		baselines = previous.collectResultBaselines(c.SourceManifest)
+		previous.archiveRun()
 	}
-	return newEffect(func(log auditor) {
-		var baselines map[uint32]regression.Baseline
-		if previous != nil {
-			baselines = previous.collectResultBaselines(c.SourceManifest)
-			previous.archiveRun()
-		}
-		s.observeRunCreation(log)
-		s.Runs = append(s.Runs, &Run{
-			ID: c.Request.Run, Name: c.Request.Name, Settings: c.Request.Settings,
-			ParameterCount: c.ParameterCount, Specification: c.Request.Specification, Recipe: c.Recipe,
-			CoordinateMap: c.CoordinateMap, CoordinateMapSize: c.CoordinateMapSize,
-			Manifests:    []digest.Digest{c.Manifest},
-			Retained:     newRetained(protocol.BlobReference{Digest: c.Request.Checkpoint, Size: c.CheckpointSize}),
-			Participants: map[uint32]Participant{},
-			Losses:       Losses{Reports: map[uint32]reports{}},
-		})
-		if s.HasFormat(ResultFormatVersion) {
-			s.startVotes(s.GetLastRun())
-			votes := s.GetLastRun().Losses.Votes
-			votes.Tally.InitialBaselines = baselines
-			votes.Tally = votes.Tally.RemoveMembers(votes.Voters)
-		} else {
-			s.upgradeTrend(&s.GetLastRun().Losses)
-		}
-		log(protocol.AuditRecord{Event: protocol.EventRunCreated, Run: c.Request.Run, Detail: c.Request.Name})
-	}), nil
+	s.observeRunCreation(log)
+	s.Runs = append(s.Runs, &Run{
+		ID: c.Request.Run, Name: c.Request.Name, Settings: c.Request.Settings,
+		ParameterCount: c.ParameterCount, Specification: c.Request.Specification, Recipe: c.Recipe,
+		CoordinateMap: c.CoordinateMap, CoordinateMapSize: c.CoordinateMapSize,
+		Manifests:    []digest.Digest{c.Manifest},
+		Retained:     round.NewRetained(protocol.BlobReference{Digest: c.Request.Checkpoint, Size: c.CheckpointSize}, protocol.BlobReference{}),
+		Participants: map[uint32]Participant{},
+		Losses:       Losses{Reports: map[uint32]reports{}},
+	})
+	if s.HasFormat(ResultFormatVersion) {
+		s.startVotes(s.GetLastRun())
+		votes := s.GetLastRun().Losses.Votes
+		votes.Tally.InitialBaselines = baselines
+		votes.Tally = votes.Tally.RemoveMembers(votes.Voters)
+	} else {
+		s.upgradeTrend(&s.GetLastRun().Losses)
+	}
+	log(protocol.AuditRecord{Event: protocol.EventRunCreated, Run: c.Request.Run, Detail: c.Request.Name})
+	return outcomeApplied
 }
 
 // ControlRun is an operator action on a run.
-type ControlRun struct {
-	Run    protocol.RunID     `json:"run"`
-	Action protocol.RunAction `json:"action"`
-}
+type ControlRun round.ControlRun
 
-func (c *ControlRun) computeDecision(s *State, _ *Command) (decision, error) {
-	run, err := s.FindRun(c.Run)
-	switch {
-	case err != nil:
-		return decision{}, err
-	case c.Action != protocol.ActionPause && c.Action != protocol.ActionResume && c.Action != protocol.ActionStop:
-		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "unknown run action %q", c.Action)
-	case run.Ending != "" && c.Action == protocol.ActionStop && (run.IsStopped || !s.HasFormat(ResultFormatVersion)):
-		return decision{}, nil
-	case run.Ending != "" && c.Action != protocol.ActionStop:
-		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "cannot %s run %q, which is %s", c.Action, run.Name, run.Ending)
+func (c *ControlRun) executeOn(s *State, log auditor) outcome {
+	run, isStop := s.findRun(c.Run), c.Action == protocol.ActionStop
+	if run == nil || (!isStop && (run.Ending != "" || (c.Action != protocol.ActionPause && c.Action != protocol.ActionResume))) {
+		return outcomeRefused
 	}
-	return newEffect(func(log auditor) {
-		log(protocol.AuditRecord{Event: protocol.EventRunControlled, Run: run.ID, Detail: string(c.Action)})
-		run.IsStopped = c.Action == protocol.ActionStop && s.HasFormat(ResultFormatVersion)
-		switch {
-		case c.Action != protocol.ActionStop:
-			run.Paused = c.Action == protocol.ActionPause
-		case run.Ending != "":
-		case run.Round == nil:
-			run.markFinished(log)
-		default:
-			// Saved updates must be merged, so the run finishes with the publication of this round.
-			run.Ending, run.Round.Closed = protocol.RunStopping, true
-		}
-	}), nil
+	if run.Ending != "" && (run.IsStopped || !s.HasFormat(ResultFormatVersion)) {
+		return outcomeUnchanged
+	}
+	log(protocol.AuditRecord{Event: protocol.EventRunControlled, Run: run.ID, Detail: string(c.Action)})
+	run.IsStopped = isStop && s.HasFormat(ResultFormatVersion)
+	switch {
+	case !isStop:
+		run.Paused = c.Action == protocol.ActionPause
+	case run.Ending != "":
+	case run.Round == nil:
+		run.markFinished(log)
+	default:
+		// Saved updates must be merged, so the run finishes with the publication of this round.
+		run.Ending, run.Round.Closed = protocol.RunStopping, true
+	}
+	return outcomeApplied
 }

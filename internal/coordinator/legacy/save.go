@@ -1,12 +1,10 @@
 package legacy
 
 import (
-	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
 
-// Save admits a validated update into the open round. Its Result has no Outcome and no Refusal if the round is
-// already published: the state keeps only that round's manifest digest, and DecideClosed decides from the manifest.
+// Save saves a validated update in the open round, or stores it as pending.
 type Save struct {
 	Run           protocol.RunID `json:"run"`
 	Round         uint32         `json:"round"`
@@ -18,99 +16,43 @@ type Save struct {
 	EntryCount    int            `json:"entry_count,omitzero"`
 }
 
-// DecideClosed decides the update against a closed round, in which the member's saved update has the digest saved,
-// or the zero digest if it has none.
-func (c *Save) DecideClosed(saved digest.Digest) (protocol.Outcome, error) {
-	switch {
-	case saved == c.Update.Digest:
-		return protocol.OutcomeSaved, nil
-	case saved.IsZero():
-		return protocol.OutcomeStale, nil
+func (c *Save) applyTo(s *State, _ auditor) {
+	run, round := s.findRound(c.Run, c.Round)
+	if round == nil || round.Closed || round.hasStoredUpdate(c.Member) || !round.hasSlotFor(c.Member) {
+		return
 	}
-	return "", protocol.NewRefusal(protocol.CodeReplay, "member %d already has the different update %s in round %d", c.Member, saved, c.Round)
-}
-
-func (c *Save) computeDecision(s *State, _ *Command) (decision, error) {
-	run, err := s.FindRun(c.Run)
-	if err != nil || c.Round <= run.GetVersion() {
-		return decision{}, err
+	state := s.GetMember(c.Member).State
+	if state == protocol.MemberRevoked || state == protocol.MemberInvited || c.Weight == 0 || c.Weight != round.Roster[c.Member] ||
+		c.PreviousRound != run.Participants[c.Member].LastSavedRound {
+		return
 	}
-	_, round := s.findRound(c.Run, c.Round)
-	if round == nil {
-		return decision{}, run.RefuseUnopenedRound(c.Round)
-	}
-	if saved, isSaved := round.Saved[c.Member]; isSaved || round.Closed {
-		outcome, err := c.DecideClosed(saved.Digest)
-		return decision{result: Result{Outcome: outcome}}, err
-	}
-	participant := run.Participants[c.Member]
-	switch weight := round.Roster[c.Member]; {
-	case s.GetMember(c.Member).State == protocol.MemberRevoked:
-		return decision{}, protocol.NewRefusal(protocol.CodeRevoked, "member %d is revoked", c.Member)
-	case s.GetMember(c.Member).State == protocol.MemberInvited:
-		return decision{}, protocol.NewRefusal(protocol.CodeUnauthenticated, "the key of member %d was replaced by a new invitation", c.Member)
-	case weight == 0:
-		return decision{}, protocol.NewRefusal(protocol.CodeNotInRoster, "member %d is not in the roster of round %d", c.Member, c.Round)
-	case c.Weight != weight:
-		return decision{}, protocol.NewRefusal(protocol.CodeWeightMismatch, "header weight is %d, but the roster weight is %d", c.Weight, weight)
-	case c.PreviousRound != participant.LastSavedRound:
-		return decision{}, protocol.NewRefusal(protocol.CodePreviousRound,
-			"header names previous round %d, but the member was last saved in round %d; its disk was lost or rolled back",
-			c.PreviousRound, participant.LastSavedRound)
-	}
-	return c.decideEligible(s, run)
-}
-
-// decideEligible saves, holds or stores as pending the update of a member that may take part in the open round.
-func (c *Save) decideEligible(s *State, run *Run) (decision, error) {
-	round := run.Round
 	missingCount, isNearlyEmpty := round.countMissingUpdates(), c.EntryCount < round.Descriptor.MinimumEntries || c.Weight < round.MinimumWeight
-	if pending, isPending := round.Pending[c.Member]; isPending {
-		_, err := c.DecideClosed(pending.Update.Digest)
-		return decision{result: round.deferAsPending(missingCount)}, err
-	}
-	if s.CountAvailableSlots(c.Run, c.Round, c.Member) == 0 {
-		return decision{result: Result{IsDeferred: true, Refusal: protocol.NewRefusal(protocol.CodeUnknownRound,
-			"the remaining slots of round %d are reserved for members that missed the last round; retry after hold_seconds", c.Round)}}, nil
-	}
 	if !isNearlyEmpty {
 		missingCount--
 	}
-	result := Result{Outcome: protocol.OutcomeSaved}
-	if missingCount > 0 {
-		result = round.deferAsPending(missingCount)
+	round.AwaitsTrainers = false
+	statistics := c.Statistics
+	if !s.HasFormat(ReservationFormatVersion) {
+		statistics.VersionDivergence = 0
 	}
-	return decision{result: result, effect: func(auditor) {
-		round.AwaitsTrainers = false
-		statistics := c.Statistics
-		if !s.HasFormat(ReservationFormatVersion) {
-			statistics.VersionDivergence = 0
+	if !s.HasFormat(PolicyFormatVersion) {
+		statistics.StepSeconds = 0
+	}
+	// Statistics of pending updates count, or a step that makes every update nearly empty would never be corrected.
+	run.changeParticipant(c.Member, func(participant *Participant) { participant.Statistics = statistics })
+	hasSlot := !isNearlyEmpty || round.Reservations.Awaited[c.Member]
+	delete(round.Reservations.Awaited, c.Member)
+	delete(round.Reservations.Held, c.Member)
+	if missingCount > 0 {
+		if round.Pending == nil {
+			round.Pending = map[uint32]PendingUpdate{}
 		}
-		if !s.HasFormat(PolicyFormatVersion) {
-			statistics.StepSeconds = 0
-		}
-		// Statistics of pending updates count, or a step that makes every update nearly empty would never be corrected.
-		run.changeParticipant(c.Member, func(participant *Participant) { participant.Statistics = statistics })
-		hasSlot := !isNearlyEmpty || round.Reservations.Awaited[c.Member]
-		delete(round.Reservations.Awaited, c.Member)
-		delete(round.Reservations.Held, c.Member)
-		if missingCount > 0 {
-			if round.Pending == nil {
-				round.Pending = map[uint32]PendingUpdate{}
-			}
-			round.Pending[c.Member] = PendingUpdate{Update: c.Update, IsNearlyEmpty: isNearlyEmpty, HasSlot: hasSlot}
-			return
-		}
-		run.saveUpdate(c.Member, c.Update)
-		run.savePendingUpdates()
-		round.Closed = len(round.Saved) >= round.Descriptor.QuorumCount
-	}}, nil
-}
-
-func (r *Round) deferAsPending(missingCount int) Result {
-	return Result{IsDeferred: true, Refusal: protocol.NewRefusal(protocol.CodeUnavailable,
-		"the update is pending: round %d saves none until minimum_updates (%d) members of weight %d or more have sent %d or more entries each, and %d are missing; retry",
-		r.Descriptor.Round, r.Descriptor.MinimumUpdates, max(1, r.MinimumWeight), r.Descriptor.MinimumEntries, missingCount)}
+		round.Pending[c.Member] = PendingUpdate{Update: c.Update, IsNearlyEmpty: isNearlyEmpty, HasSlot: hasSlot}
+		return
+	}
+	run.saveUpdate(c.Member, c.Update)
+	run.savePendingUpdates()
+	round.Closed = len(round.Saved) >= round.Descriptor.QuorumCount
 }
 
 func (r *Run) saveUpdate(member uint32, update SavedUpdate) {
@@ -120,12 +62,4 @@ func (r *Run) saveUpdate(member uint32, update SavedUpdate) {
 		participant.SavedCount++
 		participant.ExpiredCount = 0
 	})
-}
-
-// RefuseUnopenedRound returns the refusal of an update for a round that has not opened.
-func (r *Run) RefuseUnopenedRound(number uint32) error {
-	if r.Ending != "" {
-		return protocol.NewRefusal(protocol.CodeNotFound, "run %s is %s and has no round %d", r.ID, r.Ending, number)
-	}
-	return protocol.NewRefusal(protocol.CodeUnknownRound, "round %d has not opened; the newest version is %d", number, r.GetVersion())
 }

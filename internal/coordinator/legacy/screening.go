@@ -17,7 +17,8 @@ type Screening struct {
 }
 
 func (s *Screening) clearEvidence(member uint32) {
-	s.State = s.State.RemoveMember(member)
+	delete(s.State.EvidenceSums, member)
+	delete(s.State.NoiseSums, member)
 	s.Revision++
 }
 
@@ -32,26 +33,25 @@ type Screen struct {
 	SuspensionEnd uint32 `json:"suspension_end,omitzero"`
 }
 
-func (c *Screen) computeDecision(s *State, _ *Command) (decision, error) {
+func (c *Screen) applyTo(s *State, log auditor) {
 	run := s.GetLastRun()
 	if run == nil || run.ID != c.Run || run.Screening.Revision != c.Revision {
-		return decision{}, nil
+		return
 	}
-	return newEffect(func(log auditor) {
-		c.logWeightLimits(s, run, log)
-		run.Screening = Screening{State: c.State, Version: c.Version, Revision: c.Revision + 1}
-		for _, suspension := range c.Suspensions {
-			if member := s.GetMember(suspension.Member); member.State == protocol.MemberActive {
-				member.State, member.StateReason = protocol.MemberSuspended, suspension.Reason
-				s.limitSuspension(member, cmp.Or(c.SuspensionEnd, c.Version+legacySuspensionLength))
-				s.removeFromOpenRound(run, member.ID)
-				if s.HasFormat(ResultFormatVersion) {
-					run.changeParticipant(member.ID, func(participant *Participant) { participant.LastSuspensionRound = c.Version })
-				}
-				log(protocol.AuditRecord{Event: protocol.EventScreened, Run: run.ID, Round: c.Version, Member: member.ID, Detail: suspension.Reason})
+	c.logWeightLimits(s, run, log)
+	run.Screening = Screening{State: c.State, Version: c.Version, Revision: c.Revision + 1}
+	for _, suspension := range c.Suspensions {
+		if member := s.GetMember(suspension.Member); member.State == protocol.MemberActive {
+			member.State, member.StateReason = protocol.MemberSuspended, suspension.Reason
+			s.limitSuspension(member, cmp.Or(c.SuspensionEnd, c.Version+legacySuspensionLength))
+			s.removeFromOpenRound(run, member.ID)
+			if s.HasFormat(ResultFormatVersion) {
+				run.changeParticipant(member.ID, func(participant *Participant) { participant.LastSuspensionRound = c.Version })
 			}
+			log(protocol.AuditRecord{Event: protocol.EventScreened, Run: run.ID, Round: c.Version, Member: member.ID, Detail: suspension.Reason})
 		}
-	}), nil
+	}
+	s.removeInactiveVoters()
 }
 
 // logWeightLimits records the members whose weight limit the command starts or ends.
@@ -80,8 +80,7 @@ func (s *State) removeFromOpenRound(run *Run, member uint32) {
 			presentCount++
 		}
 	}
-	_, isSaved := round.Saved[member]
-	if _, isPending := round.Pending[member]; !isSaved && !isPending && presentCount >= round.Descriptor.QuorumCount {
+	if !round.hasStoredUpdate(member) && presentCount >= round.Descriptor.QuorumCount {
 		run.releaseReservation(member)
 		delete(round.Reservations.Held, member)
 		if s.HasFormat(PolicyFormatVersion) {

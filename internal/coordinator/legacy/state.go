@@ -1,6 +1,6 @@
 // Package legacy opens the replicated state of releases 0.1.0 to 0.5.0. It replays their log entries with their rules, and
-// ConvertState then gives the round.State. Every replica must reach the same state from the same log, so nothing here
-// changes, apart from the files convert*.go.
+// ConvertState then gives the round.State. Every replica must reach the same state from the same log, so the effect of an
+// entry never changes. It borrows from package round what is unchanged there; the stored logs in testdata check that.
 package legacy
 
 import (
@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
@@ -28,13 +30,15 @@ type State struct {
 
 	membersByKey  map[string]*Member
 	membersByName map[string]*Member
+	// commandTime is the Time of the command that is being applied.
+	commandTime time.Time
 }
 
 // NewState returns the state of a new cluster.
 func NewState() *State {
 	return &State{
 		FormatVersion: BaseFormatVersion,
-		Audit:         AuditLog{RefusalCounts: map[protocol.Code]uint64{}, UnloggedCounts: map[protocol.Code]uint64{}},
+		Audit:         AuditLog{AuditLog: round.NewState().Audit},
 		membersByKey:  map[string]*Member{},
 		membersByName: map[string]*Member{},
 	}
@@ -87,12 +91,10 @@ func (s *State) GetLastRun() *Run {
 	return s.Runs[len(s.Runs)-1]
 }
 
-// FindRun returns the run with the given id, or a refusal.
-func (s *State) FindRun(id protocol.RunID) (*Run, error) {
-	for _, run := range slices.Backward(s.Runs) {
-		if run.ID == id {
-			return run, nil
-		}
+// findRun returns the run with the given id, or nil.
+func (s *State) findRun(id protocol.RunID) *Run {
+	if index := slices.IndexFunc(s.Runs, func(run *Run) bool { return run.ID == id }); index >= 0 {
+		return s.Runs[index]
 	}
-	return nil, protocol.NewRefusal(protocol.CodeNotFound, "run %s does not exist", id)
+	return nil
 }

@@ -1,44 +1,25 @@
 package legacy
 
 import (
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
-	"sparsemerge/internal/format/protocol"
-)
-
-const (
-	// stateMarkLimit bounds the log entries that one member's marks add per round. An agent sends one.
-	stateMarkLimit = 32
-	// generationLimit keeps the successor of a stored generation from overflowing.
-	generationLimit = 1 << 53
-	// generationStepLimit is the largest increase above generationLimit. With it, every stored mark has a valid successor.
-	generationStepLimit = 1 << 16
 )
 
 // RecordStateMark advances Member.StateMark, unless Mark is from an older copy of the member's disk.
-type RecordStateMark struct {
-	Member uint32             `json:"member"`
-	Mark   protocol.StateMark `json:"mark"`
-}
+type RecordStateMark round.RecordStateMark
 
-func (c *RecordStateMark) computeDecision(s *State, _ *Command) (decision, error) {
-	member, mark, limit := s.GetMember(c.Member), c.Mark, uint64(generationLimit)
+func (c *RecordStateMark) applyTo(s *State, _ auditor) {
+	const countLimit, valueLimit, stepLimit = 32, 1 << 53, 1 << 16
+	member, mark := s.GetMember(c.Member), c.Mark
+	stored, isTooLarge := member.StateMark, mark.Generation > valueLimit
 	if s.HasFormat(ResultFormatVersion) {
-		limit = max(limit, member.StateMark.Generation+generationStepLimit)
+		isTooLarge = mark.Generation > max(valueLimit, stored.Generation+stepLimit) ||
+			mark.PrivacySequence > max(valueLimit, stored.PrivacySequence+stepLimit, stored.PrivacySequence)
 	} else {
 		mark.RestrictionTag = digest.Digest{}
 	}
-	switch {
-	case mark.Generation > limit:
-		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "generation is %d, above the limit of 2^53", mark.Generation)
-	case mark.PrivacySequence > max(generationLimit, member.StateMark.PrivacySequence+generationStepLimit, member.StateMark.PrivacySequence) && s.HasFormat(ResultFormatVersion):
-		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "privacy_sequence is %d, above the limit of 2^53", mark.PrivacySequence)
-	case mark == member.StateMark || !mark.IncludesMark(member.StateMark):
-		return decision{}, nil
-	case member.Logged.StateMarks >= stateMarkLimit:
-		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "the state mark changed %d times since the last version; wait for the next", stateMarkLimit)
-	}
-	return newEffect(func(auditor) {
+	if !isTooLarge && mark != stored && mark.IncludesMark(stored) && member.Logged.StateMarks < countLimit {
 		member.StateMark = mark
 		member.Logged.StateMarks++
-	}), nil
+	}
 }

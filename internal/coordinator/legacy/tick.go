@@ -17,28 +17,26 @@ type Tick struct {
 	IsIdle bool `json:"is_idle,omitzero"`
 }
 
-func (c *Tick) computeDecision(s *State, _ *Command) (decision, error) {
+func (c *Tick) applyTo(s *State, log auditor) {
 	run, round := s.findRound(c.Run, c.Round)
 	if round == nil || round.Closed || c.Elapsed <= round.Elapsed {
-		return decision{}, nil
+		return
 	}
-	return newEffect(func(auditor) {
-		interval := c.Elapsed - round.Elapsed
-		// This uses the state before the tick, so held updates have one tick interval after the expiry to become pending.
-		closesEmpty := s.HasFormat(StateMarkFormatVersion) && run.isMinimumUnreachable() && (!s.HasFormat(ResultFormatVersion) || !run.hasOutstandingUpdate())
-		round.Elapsed, round.Closed = c.Elapsed, c.Elapsed >= round.GetDeadline() || closesEmpty
-		if !s.HasFormat(PolicyFormatVersion) {
-			run.expireLegacyReservations()
-			return
-		}
-		if c.IsIdle {
-			round.IdleTime += interval
-		}
-		if round.Reservations.QuorumTime == 0 && round.HasQuorumArrived() {
-			round.Reservations.QuorumTime = c.Elapsed
-		}
-		if c.ExpiresReservations {
-			run.expireReservations()
-		}
-	}), nil
+	interval := c.Elapsed - round.Elapsed
+	// This uses the state before the tick, so held updates have one tick interval after the expiry to become pending.
+	closesEmpty := s.HasFormat(StateMarkFormatVersion) && run.isMinimumUnreachable() && (!s.HasFormat(ResultFormatVersion) || !run.hasOutstandingUpdate())
+	round.Elapsed, round.Closed = c.Elapsed, c.Elapsed >= round.GetDeadline() || closesEmpty
+	if !s.HasFormat(PolicyFormatVersion) {
+		run.expireLegacyReservations()
+		return
+	}
+	if c.IsIdle {
+		round.IdleTime += interval
+	}
+	if round.Reservations.QuorumTime == 0 && round.HasQuorumArrived() {
+		round.Reservations.QuorumTime = c.Elapsed
+	}
+	if c.ExpiresReservations {
+		run.expireReservations()
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"sparsemerge/internal/coordinator/legacy/regression"
+	"sparsemerge/internal/format/protocol"
 )
 
 func (s *State) acceptsReports(run *Run, version uint32) bool {
@@ -70,13 +71,15 @@ func (r *Run) pauseOnRegression(log auditor) {
 	if r.Paused || r.Ending != "" || r.Losses.Trend.Regression.VersionCount+len(r.Losses.Reports) < regression.PauseVersionCount {
 		return
 	}
-	if current := r.Losses.getRegression(); current != nil && regression.ShouldPause(*current, r.Losses.LastPause) {
-		r.pauseRun(*current, log)
+	current := r.Losses.getRecentTrend().Regression
+	current.CausedPause = regression.IsSameRegression(current, r.Losses.LastPause)
+	if current.Version != 0 && regression.ShouldPause(current, r.Losses.LastPause) {
+		r.pauseRun(current, log)
 	}
 }
 
 // getBestVersion returns the best version of trend, which covers points, or nil.
-func getBestVersion(trend regression.Trend, points []regression.LossPoint) *uint32 {
+func getBestVersion(trend regression.Trend, points []protocol.LossPoint) *uint32 {
 	if trend.Revision > 0 {
 		return trend.BestVersion
 	}
@@ -94,8 +97,8 @@ func (s *State) upgradeTrend(losses *Losses) {
 }
 
 // findLowestVersion returns the representative version that lowered the loss most, or nil.
-func findLowestVersion(points []regression.LossPoint) *uint32 {
-	var best *regression.LossPoint
+func findLowestVersion(points []protocol.LossPoint) *uint32 {
+	var best *protocol.LossPoint
 	for _, point := range points {
 		if point.Representative && (best == nil || point.Change <= best.Change) {
 			best = &point
@@ -173,7 +176,7 @@ func (r *Run) convertTrend() regression.Tally {
 	if current == nil {
 		return tally
 	}
-	var best regression.LossPoint
+	var best protocol.LossPoint
 	for _, point := range points {
 		if tally.BestVersion != nil && point.Version == *tally.BestVersion {
 			best = point

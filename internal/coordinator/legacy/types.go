@@ -2,7 +2,6 @@ package legacy
 
 import (
 	"crypto/ed25519"
-	"maps"
 	"time"
 
 	"sparsemerge/internal/format/digest"
@@ -11,13 +10,6 @@ import (
 
 // actionInvalidateKey replaces a member's key by an expired invitation.
 const actionInvalidateKey protocol.MemberAction = "invalidate_key"
-
-// RunResult is the version that a run delivers.
-type RunResult struct {
-	Version           uint32 `json:"version"`
-	LastVersion       uint32 `json:"last_version"`
-	IsLastUnconfirmed bool   `json:"is_last_unconfirmed,omitzero"`
-}
 
 // MemberActivity is a member's history in the last run.
 type MemberActivity struct {
@@ -62,12 +54,4 @@ type ScreeningState struct {
 // IsWeightLimited reports whether the evidence limits the weight of member.
 func (s ScreeningState) IsWeightLimited(member uint32) bool {
 	return s.NoiseSums[member] > 6
-}
-
-// RemoveMember returns the state without the evidence against member.
-func (s ScreeningState) RemoveMember(member uint32) ScreeningState {
-	s.EvidenceSums, s.NoiseSums = maps.Clone(s.EvidenceSums), maps.Clone(s.NoiseSums)
-	delete(s.EvidenceSums, member)
-	delete(s.NoiseSums, member)
-	return s
 }

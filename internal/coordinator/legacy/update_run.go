@@ -1,128 +1,81 @@
 package legacy
 
 import (
-	"cmp"
-	"fmt"
-	"math"
-	"reflect"
-	"strings"
-
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
 
-const alternative = "export the adapter and create a new run from it"
-
 // UpdateRun replaces the settings of a run from the next round on. It reopens a run that has reached its rounds or its duration.
-type UpdateRun struct {
-	Run    protocol.RunID     `json:"run"`
-	Update protocol.RunUpdate `json:"update"`
+type UpdateRun round.UpdateRun
+
+func (c *UpdateRun) executeOn(s *State, log auditor) outcome {
+	run, settings := s.findRun(c.Run), c.Update.Settings
+	if run != nil && run.Settings == settings {
+		return outcomeUnchanged
+	}
+	if run == nil || run != s.GetLastRun() || c.Update.Previous != run.Settings || !run.allowsSettings(settings) {
+		return outcomeRefused
+	}
+	if s.HasFormat(ResultFormatVersion) && (!s.allowsMinimum(run, settings) || run.exceedsPrivacyBudget(settings)) {
+		return outcomeRefused
+	}
+	firstRound := run.GetVersion() + 1
+	if run.Round != nil {
+		firstRound++
+	}
+	for _, change := range round.ListSettingChanges(run.Settings, settings) {
+		log(protocol.AuditRecord{Event: protocol.EventRunUpdated, Run: run.ID, Round: firstRound, Detail: change})
+	}
+	if !settings.Screening && s.HasFormat(ResultFormatVersion) {
+		s.endScreening(run, log)
+	}
+	if settings.Learning != run.Settings.Learning {
+		run.LastGain = 0
+	}
+	if settings.DurationSeconds != run.Settings.DurationSeconds {
+		run.PlannedRoundCount = 0
+	}
+	run.Settings, run.Ending, run.Losses.Result = settings, "", nil
+	run.SettingsRevision++
+	return outcomeApplied
 }
 
-func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
-	run, err := s.FindRun(c.Run)
-	if err != nil || run.Settings == c.Update.Settings {
-		return decision{}, err
-	}
-	if run != s.GetLastRun() {
-		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "cannot update run %q, because a later run exists", run.Name)
-	}
-	if err := run.checkUpdate(c.Update); err != nil {
-		return decision{}, err
-	}
-	if err := cmp.Or(s.checkMinimum(run, c.Update.Settings), s.checkPrivateExtension(run, c.Update.Settings)); err != nil {
-		return decision{}, err
-	}
-	return newEffect(func(log auditor) {
-		firstRound := run.GetVersion() + 1
-		if run.Round != nil {
-			firstRound++
-		}
-		for _, change := range listChanges("", reflect.ValueOf(run.Settings), reflect.ValueOf(c.Update.Settings)) {
-			log(protocol.AuditRecord{Event: protocol.EventRunUpdated, Run: run.ID, Round: firstRound, Detail: change})
-		}
-		if !c.Update.Settings.Screening && s.HasFormat(ResultFormatVersion) {
-			s.endScreening(run, log)
-		}
-		if c.Update.Settings.Learning != run.Settings.Learning {
-			run.LastGain = 0
-		}
-		if c.Update.Settings.DurationSeconds != run.Settings.DurationSeconds {
-			run.PlannedRoundCount = 0
-		}
-		run.Settings, run.Ending, run.Losses.Result = c.Update.Settings, "", nil
-		run.SettingsRevision++
-	}), nil
-}
-
-func (r *Run) checkUpdate(update protocol.RunUpdate) error {
-	settings := update.Settings
-	isComplete := r.Ending == protocol.RunFinished && r.IsComplete()
-	trainedSeconds := r.TrainedTime.Seconds()
+func (r *Run) allowsSettings(settings protocol.RunSettings) bool {
+	isComplete, trainedSeconds := r.Ending == protocol.RunFinished && r.IsComplete(), r.TrainedTime.Seconds()
 	if isComplete { // The last round may have ended shortly before the duration.
 		trainedSeconds = max(trainedSeconds, r.Settings.DurationSeconds)
 	}
-	switch {
-	case r.IsStopped || (r.Ending != "" && !isComplete):
-		return protocol.NewRefusal(protocol.CodeConflict, "cannot update run %q, which was stopped or restored from a backup; %s", r.Name, alternative)
-	case update.Previous != r.Settings:
-		return protocol.NewRefusal(protocol.CodeConflict, "the settings of run %q have changed since they were read; repeat the command", r.Name)
-	case settings.Privacy != r.Settings.Privacy:
-		// A stricter value would claim a guarantee that the earlier rounds did not give.
-		return protocol.NewRefusal(protocol.CodeConflict, "privacy.epsilon and privacy.delta cannot change during a run; %s", alternative)
-	case settings.GetLeastUpdateCount() < r.Settings.GetLeastUpdateCount() && r.hasSavedUpdates():
-		return refuseLowerMinimum(r.Settings.GetLeastUpdateCount(), settings.GetLeastUpdateCount(), alternative)
-	case settings.DurationSeconds > 0 && settings.DurationSeconds <= trainedSeconds:
-		return protocol.NewRefusal(protocol.CodeConflict, "duration_seconds is %g, expected more than the %g that run %q has trained", settings.DurationSeconds, math.Ceil(trainedSeconds), r.Name)
-	case settings.DurationSeconds == 0 && settings.Rounds <= r.TrainedRoundCount:
-		return protocol.NewRefusal(protocol.CodeConflict, "rounds is %d, expected more than the %d that run %q has trained", settings.Rounds, r.TrainedRoundCount, r.Name)
+	isTooShort := (settings.DurationSeconds > 0 && settings.DurationSeconds <= trainedSeconds) || (settings.DurationSeconds == 0 && settings.Rounds <= r.TrainedRoundCount)
+	lowersMinimum := settings.GetLeastUpdateCount() < r.Settings.GetLeastUpdateCount() && r.hasSavedUpdates()
+	return !r.IsStopped && (r.Ending == "" || isComplete) && settings.Privacy == r.Settings.Privacy && !isTooShort && !lowersMinimum
+}
+
+// allowsMinimum reports whether the minimum_updates that settings give is at least the present one, and can be reached.
+func (s *State) allowsMinimum(run *Run, settings protocol.RunSettings) bool {
+	memberCount := s.countRunMembers(run)
+	_, previous := run.Settings.ComputeQuorum(memberCount)
+	_, next := settings.ComputeQuorum(memberCount)
+	return !run.hasSavedUpdates() || (next >= previous && next <= max(previous, memberCount))
+}
+
+// countRunMembers includes the suspended members.
+func (s *State) countRunMembers(run *Run) (count int) {
+	for _, member := range s.Members {
+		if run.AdmitsMember(member) || member.State == protocol.MemberSuspended {
+			count++
+		}
 	}
-	return nil
+	return count
+}
+
+// exceedsPrivacyBudget reports whether settings add rounds after the one for which the members spend the rest of the budget.
+func (r *Run) exceedsPrivacyBudget(settings protocol.RunSettings) bool {
+	hasSameLength := settings.DurationSeconds == r.Settings.DurationSeconds && (settings.DurationSeconds > 0 || settings.Rounds == r.Settings.Rounds)
+	return settings.Privacy.IsRequired() && r.hasOpenedLastRound() && !hasSameLength
 }
 
 func (r *Run) hasSavedUpdates() bool {
 	return r.TrainedRoundCount > 0 || (r.Round != nil && len(r.Round.Saved) > 0)
-}
-
-// countRunMembers counts a member whose suspension ends automatically as available.
-func (s *State) countRunMembers(run *Run) (availableCount, suspendedCount int) {
-	for _, member := range s.Members {
-		if member.State == protocol.MemberSuspended && member.SuspensionEnd == 0 {
-			suspendedCount++
-		} else if run.AdmitsMember(member) || member.State == protocol.MemberSuspended {
-			availableCount++
-		}
-	}
-	return availableCount, suspendedCount
-}
-
-// checkMinimum compares the minimum_updates that settings give for the run's members with the present one.
-func (s *State) checkMinimum(run *Run, settings protocol.RunSettings) error {
-	if !s.HasFormat(ResultFormatVersion) || !run.hasSavedUpdates() {
-		return nil
-	}
-	availableCount, suspendedCount := s.countRunMembers(run)
-	memberCount := availableCount + suspendedCount
-	_, previous := run.Settings.ComputeQuorum(memberCount)
-	switch _, next := settings.ComputeQuorum(memberCount); {
-	case next < previous && settings.MinimumUpdates == 0:
-		return refuseLowerMinimum(previous, next, fmt.Sprintf("also set minimum_updates=%d", previous))
-	case next < previous:
-		return refuseLowerMinimum(previous, next, alternative)
-	case next > max(previous, memberCount):
-		return protocol.NewRefusal(protocol.CodeConflict, "minimum_updates is %d, expected at most the %d members of run %q, because it cannot be lowered again",
-			next, memberCount, run.Name)
-	}
-	return nil
-}
-
-// checkPrivateExtension refuses further rounds after the one for which the members spend the rest of the run's budget.
-func (s *State) checkPrivateExtension(run *Run, settings protocol.RunSettings) error {
-	hasSameLength := settings.DurationSeconds == run.Settings.DurationSeconds && (settings.DurationSeconds > 0 || settings.Rounds == run.Settings.Rounds)
-	if !s.HasFormat(ResultFormatVersion) || !settings.Privacy.IsRequired() || !run.hasOpenedLastRound() || hasSameLength {
-		return nil
-	}
-	return protocol.NewRefusal(protocol.CodeConflict,
-		"cannot extend run %q, because its last round uses up privacy.epsilon; `sparsemerge run continue` starts a run with a further budget", run.Name)
 }
 
 // hasOpenedLastRound is also true while a last round that closed empty awaits its repetition.
@@ -130,30 +83,6 @@ func (r *Run) hasOpenedLastRound() bool {
 	if r.Round != nil {
 		return r.Round.Descriptor.RemainingRounds == 1
 	}
-	return r.IsComplete() || r.RepeatsLastRound()
-}
-
-// RepeatsLastRound reports whether the next round replaces an empty one that was announced as the last.
-func (r *Run) RepeatsLastRound() bool {
 	wasRoundEmpty := r.LastPublication != nil && r.LastPublication.SavedCount == 0
-	return wasRoundEmpty && r.PlannedRoundCount == r.TrainedRoundCount+1
-}
-
-func refuseLowerMinimum(previous, next int, remedy string) error {
-	return protocol.NewRefusal(protocol.CodeConflict, "minimum_updates cannot fall from %d to %d once an update is saved, because members rely on it; %s",
-		previous, next, remedy)
-}
-
-// listChanges describes each setting that differs between two structs of one type, by its TOML key.
-func listChanges(prefix string, previous, next reflect.Value) (changes []string) {
-	for field := range previous.Type().Fields() {
-		key, _, _ := strings.Cut(prefix+field.Tag.Get("toml"), ",")
-		previousValue, nextValue := previous.FieldByIndex(field.Index), next.FieldByIndex(field.Index)
-		if field.Type.Kind() == reflect.Struct {
-			changes = append(changes, listChanges(key+".", previousValue, nextValue)...)
-		} else if !previousValue.Equal(nextValue) {
-			changes = append(changes, fmt.Sprintf("%s from %v to %v", key, previousValue, nextValue))
-		}
-	}
-	return changes
+	return r.IsComplete() || (wasRoundEmpty && r.PlannedRoundCount == r.TrainedRoundCount+1)
 }

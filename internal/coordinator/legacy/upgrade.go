@@ -28,23 +28,7 @@ func (s *State) HasFormat(version int) bool {
 	return s.FormatVersion >= version
 }
 
-// Upgrade raises the state to the format version of its command. It is proposed once every replica supports that version.
-// An open round keeps its roster, weights and reservations.
-type Upgrade struct {
-	// CommandCount is the least count of the upgraded state.
-	CommandCount uint64 `json:"command_count,omitzero"`
-}
-
-func (c *Upgrade) computeDecision(s *State, command *Command) (decision, error) {
-	if s.FormatVersion >= command.FormatVersion {
-		return decision{}, nil
-	}
-	return newEffect(func(auditor) {
-		s.upgradeFormat(command.FormatVersion)
-		s.CommandCount = max(s.CommandCount, c.CommandCount)
-	}), nil
-}
-
+// upgradeFormat raises the state to version. An open round keeps its roster, weights and reservations.
 func (s *State) upgradeFormat(version int) {
 	// Release 0.2.0 repeats this migration when it restores a backup of its own format.
 	needsMigration := !s.HasFormat(ReservationFormatVersion) || version == ReservationFormatVersion
@@ -79,11 +63,8 @@ func (s *State) upgradeFormat(version int) {
 // the derived minimum gets one that it can reach, because the operator cannot lower it once an update is saved.
 func (s *State) upgradeSettings(run *Run) {
 	const previousDefaultMinimum = 3
-	settings, rosterCount, excludedCount := &run.Settings, 0, 0
+	settings, rosterCount, excludedCount := &run.Settings, s.countRunMembers(run), 0
 	for _, member := range s.Members {
-		if run.AdmitsMember(member) || member.State == protocol.MemberSuspended {
-			rosterCount++
-		}
 		// A suspension by screening ends by itself, but the operator's may be permanent.
 		if member.State == protocol.MemberSuspended && member.SuspensionEnd == 0 && s.HasFormat(ResultFormatVersion) {
 			excludedCount++

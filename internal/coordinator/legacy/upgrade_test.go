@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/coordinator/legacy"
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -33,7 +34,7 @@ func TestUpgradeReplacesOnlyTheDefaultsOfEarlierReleases(t *testing.T) {
 			state.ApplyCommand(&legacy.Command{CreateRun: &legacy.CreateRun{Request: protocol.RunRequest{Settings: test.stored}}})
 			run := state.GetLastRun()
 			run.TrainedRoundCount = test.trainedRoundCount
-			state.ApplyCommand(&legacy.Command{FormatVersion: legacy.FormatVersion, Upgrade: &legacy.Upgrade{}})
+			state.ApplyCommand(&legacy.Command{FormatVersion: legacy.FormatVersion, Upgrade: &round.Upgrade{}})
 			require.Equal(t, test.expectedMinimum, run.Settings.MinimumUpdates)
 			require.InDelta(t, test.expectedRatio, run.Settings.WeightCapRatio, 0)
 		})
@@ -47,6 +48,6 @@ func TestUpgradeKeepsAMinimumThatTheUnsuspendedMembersReach(t *testing.T) {
 	}
 	settings := protocol.RunSettings{MinimumUpdates: 3, Privacy: protocol.GetDefaultRunSettings().Privacy}
 	state.ApplyCommand(&legacy.Command{CreateRun: &legacy.CreateRun{Request: protocol.RunRequest{Settings: settings}}})
-	state.ApplyCommand(&legacy.Command{FormatVersion: legacy.FormatVersion, Upgrade: &legacy.Upgrade{}})
+	state.ApplyCommand(&legacy.Command{FormatVersion: legacy.FormatVersion, Upgrade: &round.Upgrade{}})
 	require.Equal(t, 3, state.GetLastRun().Settings.GetLeastUpdateCount())
 }

@@ -138,24 +138,18 @@ func (l *Losses) getRecentTally() regression.Tally {
 	return tally
 }
 
-// decideVote records a trainer's first report of an open version. A trainer that has started since the last publication
+// addVote records a trainer's first report of an open version. A trainer that has started since the last publication
 // becomes a voter, unless the run has ended: its contacts are then no longer recorded.
-func (c *Evaluate) decideVote(s *State, run *Run) decision {
-	losses, report := &run.Losses, c.Evaluation
-	_, isVoter := losses.Votes.Voters[c.Member]
-	_, isReported := losses.Reports[report.Version][c.Member]
+func (c *Evaluate) addVote(s *State, run *Run) {
+	report := c.Evaluation
+	_, isVoter := run.Losses.Votes.Voters[c.Member]
 	canJoin := run.Ending == "" && run.isTrainer(s.GetMember(c.Member))
-	if isReported || report.Version < losses.Votes.FirstOpenVersion || (!isVoter && !canJoin) {
-		return decision{}
+	if report.Version < run.Losses.Votes.FirstOpenVersion || (!isVoter && !canJoin) {
+		return
 	}
-	return newEffect(func(auditor) {
-		if !isVoter {
-			s.addVoters(run, run.GetVersion())
-		}
-		if losses.Reports[report.Version] == nil {
-			losses.Reports[report.Version] = reports{}
-		}
-		report.IsPublic = report.IsPublic || run.Settings.Privacy.IsRequired()
-		losses.Reports[report.Version][c.Member] = report
-	})
+	if !isVoter {
+		s.addVoters(run, run.GetVersion())
+	}
+	report.IsPublic = report.IsPublic || run.Settings.Privacy.IsRequired()
+	run.Losses.addReport(c.Member, report)
 }

@@ -1,6 +1,9 @@
 package legacy
 
-import "sparsemerge/internal/format/protocol"
+import (
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+)
 
 // Withdraw removes a member, at its own request, from the roster of every later round of a run.
 type Withdraw struct {
@@ -9,17 +12,13 @@ type Withdraw struct {
 	Reason string         `json:"reason"`
 }
 
-func (c *Withdraw) computeDecision(s *State, _ *Command) (decision, error) {
-	run, err := s.FindRun(c.Run)
-	if err != nil || run != s.GetLastRun() || run.Participants[c.Member].IsWithdrawn {
-		return decision{}, err
-	}
-	return newEffect(func(log auditor) {
+func (c *Withdraw) applyTo(s *State, log auditor) {
+	if run := s.GetLastRun(); run != nil && run.ID == c.Run && !run.Participants[c.Member].IsWithdrawn {
 		run.changeParticipant(c.Member, func(participant *Participant) {
-			participant.IsWithdrawn, participant.WithdrawalReason = true, truncateDetail(c.Reason)
+			participant.IsWithdrawn, participant.WithdrawalReason = true, round.TruncateDetail(c.Reason)
 		})
 		log(protocol.AuditRecord{Event: protocol.EventWithdrawn, Run: run.ID, Round: run.GetVersion() + 1, Member: c.Member, Detail: c.Reason})
-	}), nil
+	}
 }
 
 // cancelWithdrawal follows a new invitation, because a thief may have withdrawn the member with its earlier key.

@@ -62,7 +62,7 @@ func (s *State) updateRefusals(member uint32, code protocol.Code, update func(*p
 
 func (s *State) observeLoggedRefusal(record *LogRefusal, now time.Time) {
 	s.updateRefusals(record.Member, record.Refusal.Code, func(refusals *protocol.MemberRefusals) {
-		*refusals = protocol.MemberRefusals{Count: refusals.Count + 1, LastRound: record.Round, LastTime: now, LastMessage: truncateDetail(record.Refusal.Message)}
+		*refusals = protocol.MemberRefusals{Count: refusals.Count + 1, LastRound: record.Round, LastTime: now, LastMessage: TruncateDetail(record.Refusal.Message)}
 	})
 }
 
@@ -73,12 +73,13 @@ func (s *State) observeCountedRefusals(member uint32, counts protocol.RefusalCou
 	}
 }
 
-func (a *AuditLog) getTotals() protocol.RefusalCounts {
+// GetTotals returns the counts since the cluster was created.
+func (a *AuditLog) GetTotals() protocol.RefusalCounts {
 	return protocol.RefusalCounts{Refusals: maps.Clone(a.RefusalCounts), StaleCount: a.StaleCount}
 }
 
 func (a *AuditLog) getRunRefusals() protocol.RefusalCounts {
-	counts, earlier := a.getTotals(), a.Activity.EarlierRefusals
+	counts, earlier := a.GetTotals(), a.Activity.EarlierRefusals
 	counts.StaleCount -= earlier.StaleCount
 	for code, count := range earlier.Refusals {
 		if counts.Refusals[code] -= count; counts.Refusals[code] == 0 {

@@ -39,13 +39,15 @@ type AuditArchive struct {
 	Digest        digest.Digest `json:"digest"`
 }
 
-func (a *AuditLog) appendRecord(record protocol.AuditRecord, now time.Time) {
+// AppendRecord numbers and dates record.
+func (a *AuditLog) AppendRecord(record protocol.AuditRecord, now time.Time) {
 	a.LastSequence++
-	record.Sequence, record.Time, record.Detail = a.LastSequence, now, truncateDetail(record.Detail)
+	record.Sequence, record.Time, record.Detail = a.LastSequence, now, TruncateDetail(record.Detail)
 	a.Pending = append(a.Pending, record)
 }
 
-func truncateDetail(detail string) string {
+// TruncateDetail limits detail to maximumDetailSize bytes of valid UTF-8.
+func TruncateDetail(detail string) string {
 	return strings.ToValidUTF8(detail[:min(len(detail), maximumDetailSize)], "")
 }
 
@@ -104,28 +106,9 @@ func (c *CountRefusals) computeDecision(s *State, _ *Command) (decision, error) 
 		s.Audit.StaleCount += c.StaleCount
 		for _, member := range slices.Sorted(maps.Keys(c.Members)) {
 			s.observeCountedRefusals(member, c.Members[member])
-			s.attributeRefusals(s.GetMember(member), c.Members[member].Refusals, log)
+			s.Audit.AttributeRefusals(member, &s.GetMember(member).Logged, c.Members[member].Refusals, log)
 		}
 	}), nil
-}
-
-// attributeRefusals moves counts from UnloggedCounts to member. A code's first count in a round is logged at once,
-// because the round may be far from its publication.
-func (s *State) attributeRefusals(member *Member, counts map[protocol.Code]uint64, log auditor) {
-	for _, code := range slices.Sorted(maps.Keys(counts)) {
-		count := counts[code]
-		if s.Audit.UnloggedCounts[code] -= count; s.Audit.UnloggedCounts[code] == 0 {
-			delete(s.Audit.UnloggedCounts, code)
-		}
-		if member.Logged.Counted == nil {
-			member.Logged.Counted = map[protocol.Code]uint64{}
-		}
-		if _, hasRecord := member.Logged.Counted[code]; !hasRecord {
-			log(protocol.AuditRecord{Event: protocol.EventRefusalsCounted, Member: member.ID, Code: code, Count: count})
-			count = 0
-		}
-		member.Logged.Counted[code] += count
-	}
 }
 
 // LogStateLoss records that a member's disk was lost or rolled back. A repeated report is ignored.
@@ -169,4 +152,23 @@ func (c *ArchiveAudit) computeDecision(s *State, _ *Command) (decision, error) {
 		s.Audit.Archives = append(s.Audit.Archives, AuditArchive(*c))
 		s.Audit.Pending = slices.Clone(s.Audit.Pending[c.LastSequence-c.FirstSequence+1:])
 	}), nil
+}
+
+// AttributeRefusals moves counts from UnloggedCounts to the logged counts of member. A code's first count in a round is
+// logged at once, because the round may be far from its publication.
+func (a *AuditLog) AttributeRefusals(member uint32, logged *LoggedCounts, counts map[protocol.Code]uint64, log auditor) {
+	for _, code := range slices.Sorted(maps.Keys(counts)) {
+		count := counts[code]
+		if a.UnloggedCounts[code] -= count; a.UnloggedCounts[code] == 0 {
+			delete(a.UnloggedCounts, code)
+		}
+		if logged.Counted == nil {
+			logged.Counted = map[protocol.Code]uint64{}
+		}
+		if _, hasRecord := logged.Counted[code]; !hasRecord {
+			log(protocol.AuditRecord{Event: protocol.EventRefusalsCounted, Member: member, Code: code, Count: count})
+			count = 0
+		}
+		logged.Counted[code] += count
+	}
 }

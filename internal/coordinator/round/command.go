@@ -77,7 +77,7 @@ type Result struct {
 }
 
 // auditor appends a record to the audit log.
-type auditor func(protocol.AuditRecord)
+type auditor = func(protocol.AuditRecord)
 
 // decision is the result of a command and its effect. A nil effect leaves the state unchanged.
 type decision struct {
@@ -186,7 +186,7 @@ func (s *State) ApplyCommand(command *Command) Result {
 	if outcome.effect == nil {
 		return outcome.result
 	}
-	outcome.effect(func(record protocol.AuditRecord) { s.Audit.appendRecord(record, command.Time) })
+	outcome.effect(func(record protocol.AuditRecord) { s.Audit.AppendRecord(record, command.Time) })
 	if command.ChangeMember != nil || command.Invite != nil || command.Screen != nil {
 		s.removeInactiveVoters()
 	}

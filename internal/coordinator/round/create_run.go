@@ -68,14 +68,14 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 			previous.archiveRun()
 		}
 		if !c.Request.IsExperiment {
-			s.Audit.Activity = Activity{EarlierRefusals: s.Audit.getTotals()}
+			s.Audit.Activity = Activity{EarlierRefusals: s.Audit.GetTotals()}
 		}
 		run := &Run{
 			ID: c.Request.Run, Name: c.Request.Name, Experiment: c.Request.GetExperiment(), Members: members, Settings: c.Request.Settings,
 			ParameterCount: c.ParameterCount, Specification: c.Request.Specification, Recipe: c.Recipe,
 			CoordinateMap: c.CoordinateMap, CoordinateMapSize: c.CoordinateMapSize,
 			Manifests:    []digest.Digest{c.Manifest},
-			Retained:     newRetained(protocol.BlobReference{Digest: c.Request.Checkpoint, Size: c.CheckpointSize}, c.Compressed),
+			Retained:     NewRetained(protocol.BlobReference{Digest: c.Request.Checkpoint, Size: c.CheckpointSize}, c.Compressed),
 			Participants: map[uint32]Participant{},
 			Evaluation:   NewEvaluation(),
 		}

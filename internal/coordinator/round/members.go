@@ -235,7 +235,7 @@ func (c *ChangeMember) computeDecision(s *State, _ *Command) (decision, error) {
 		return decision{}, err
 	}
 	changed := *member
-	changed.StateReason = truncateDetail(c.Reason)
+	changed.StateReason = TruncateDetail(c.Reason)
 	detail := string(c.Action)
 	switch c.Action {
 	case protocol.ActionRevoke:

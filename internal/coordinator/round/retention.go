@@ -21,7 +21,8 @@ type Retained struct {
 	CompressedEnd   CompressedCheckpoint   `json:"compressed_end,omitzero"`
 }
 
-func newRetained(initial, compressed protocol.BlobReference) Retained {
+// NewRetained returns the blobs of a run at version 0.
+func NewRetained(initial, compressed protocol.BlobReference) Retained {
 	return Retained{
 		CompressedStart: compressed,
 		Checkpoints:     map[uint32]protocol.BlobReference{0: initial},
@@ -50,19 +51,24 @@ func (r *Run) listBlobs() []digest.Digest {
 func (r *Run) retainRound(round *Round) {
 	version := r.GetVersion()
 	r.Retained.Payloads[version] = round.listRetainedUpdates()
-	// findBase returns the version that precedes the newest by count rounds. It skips empty ones.
+	r.Retained.ApplyRetention(version, r.Settings, false, r.Evaluation.StartVersion, r.Evaluation.getFallbackVersion())
+}
+
+// ApplyRetention drops what settings do not keep at version, except the pinned versions.
+func (r *Retained) ApplyRetention(version uint32, settings protocol.RunSettings, countsEmptyRounds bool, pinned ...uint32) {
+	// findBase returns the version that precedes the newest by count rounds.
 	findBase := func(count uint32) uint32 {
 		base := version
 		for ; count > 0 && base > 0; base-- {
-			if delta, isRetained := r.Retained.Deltas[base]; !isRetained || !delta.Digest.IsZero() {
+			if delta, isRetained := r.Deltas[base]; countsEmptyRounds || !isRetained || !delta.Digest.IsZero() {
 				count--
 			}
 		}
 		return base
 	}
-	payloadBase := findBase(r.Settings.PayloadRetention)
-	maps.DeleteFunc(r.Retained.Payloads, func(number uint32, _ []RetainedUpdate) bool { return number <= payloadBase })
-	r.Retained.pruneVersions(findBase(r.Settings.VersionRetention), r.Evaluation.StartVersion, r.Evaluation.getFallbackVersion())
+	payloadBase := findBase(settings.PayloadRetention)
+	maps.DeleteFunc(r.Payloads, func(number uint32, _ []RetainedUpdate) bool { return number <= payloadBase })
+	r.PruneVersions(findBase(settings.VersionRetention), pinned...)
 }
 
 // archiveRun drops everything that a finished run does not need to export its result, its last and its best version.
@@ -77,11 +83,11 @@ func (r *Run) archiveRun() {
 	clear(r.Participants)
 	clear(r.TaskRecords)
 	r.Screening = Screening{}
-	r.Retained.pruneVersions(r.GetVersion(), r.Evaluation.getFallbackVersion(), r.Evaluation.Result.Version)
+	r.Retained.PruneVersions(r.GetVersion(), r.Evaluation.getFallbackVersion(), r.Evaluation.Result.Version)
 }
 
-// findCheckpoint returns the newest version up to limit that has a checkpoint.
-func (r *Retained) findCheckpoint(limit uint32) (version uint32, found bool) {
+// FindCheckpoint returns the newest version up to limit that has a checkpoint.
+func (r *Retained) FindCheckpoint(limit uint32) (version uint32, found bool) {
 	for candidate := range r.Checkpoints {
 		if candidate <= limit && candidate >= version {
 			version, found = candidate, true
@@ -90,12 +96,12 @@ func (r *Retained) findCheckpoint(limit uint32) (version uint32, found bool) {
 	return version, found
 }
 
-// pruneVersions keeps what rebuilds every version from oldest on, and each pinned version.
-func (r *Retained) pruneVersions(oldest uint32, pinned ...uint32) {
-	base, _ := r.findCheckpoint(oldest)
+// PruneVersions keeps what rebuilds every version from oldest on, and each pinned version.
+func (r *Retained) PruneVersions(oldest uint32, pinned ...uint32) {
+	base, _ := r.FindCheckpoint(oldest)
 	pinnedCheckpoints, pinnedDeltas := map[uint32]bool{}, map[uint32]bool{}
 	for _, version := range pinned {
-		checkpoint, _ := r.findCheckpoint(version)
+		checkpoint, _ := r.FindCheckpoint(version)
 		pinnedCheckpoints[checkpoint] = true
 		for delta := checkpoint + 1; delta <= version; delta++ {
 			pinnedDeltas[delta] = true
@@ -132,7 +138,7 @@ func (r *Run) PlanDownload(version uint32, from *uint32) (protocol.DownloadPlan,
 	if err := r.CheckPublished(version); err != nil {
 		return protocol.DownloadPlan{}, err
 	}
-	base, hasCheckpoint := r.Retained.findCheckpoint(version)
+	base, hasCheckpoint := r.Retained.FindCheckpoint(version)
 	size, hasChain := r.Retained.getChainSize(base, version)
 	plan, isUsable := protocol.DownloadPlan{BaseVersion: base, Checkpoint: r.Retained.Checkpoints[base]}, hasCheckpoint && hasChain
 	if from != nil && *from <= version {
@@ -148,7 +154,7 @@ func (r *Run) PlanDownload(version uint32, from *uint32) (protocol.DownloadPlan,
 
 // GetLastCheckpoint returns the newest version that has a replicated checkpoint.
 func (r *Run) GetLastCheckpoint() uint32 {
-	version, _ := r.Retained.findCheckpoint(r.GetVersion())
+	version, _ := r.Retained.FindCheckpoint(r.GetVersion())
 	return version
 }
 

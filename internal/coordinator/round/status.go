@@ -13,7 +13,7 @@ import (
 func (s *State) GetStatus(selected *Run, getElapsed func(*Run) time.Duration) protocol.Status {
 	status := protocol.Status{
 		Runs: []protocol.RunStatus{}, OtherRuns: []protocol.RunStatus{}, Members: []protocol.MemberStatus{},
-		RefusalCounts: s.Audit.getTotals(), RunRefusals: s.Audit.getRunRefusals(), IsKeyRotationDue: s.IsKeyRotationDue,
+		RefusalCounts: s.Audit.GetTotals(), RunRefusals: s.Audit.getRunRefusals(), IsKeyRotationDue: s.IsKeyRotationDue,
 	}
 	selectedIndex := slices.Index(s.Runs, selected)
 	for index, run := range s.Runs {

@@ -37,7 +37,7 @@ func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
 		if run.Round != nil {
 			firstRound++
 		}
-		for _, change := range listChanges("", reflect.ValueOf(run.Settings), reflect.ValueOf(c.Update.Settings)) {
+		for _, change := range ListSettingChanges(run.Settings, c.Update.Settings) {
 			log(protocol.AuditRecord{Event: protocol.EventRunUpdated, Run: run.ID, Round: firstRound, Detail: change})
 		}
 		if !c.Update.Settings.Screening {
@@ -148,7 +148,11 @@ func refuseLowerMinimum(previous, next int, remedy string) error {
 		previous, next, remedy)
 }
 
-// listChanges describes each setting that differs between two structs of one type, by its TOML key.
+// ListSettingChanges describes each setting that differs, by its TOML key.
+func ListSettingChanges(previous, next protocol.RunSettings) []string {
+	return listChanges("", reflect.ValueOf(previous), reflect.ValueOf(next))
+}
+
 func listChanges(prefix string, previous, next reflect.Value) (changes []string) {
 	for field := range previous.Type().Fields() {
 		key, _, _ := strings.Cut(prefix+field.Tag.Get("toml"), ",")

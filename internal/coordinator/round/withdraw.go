@@ -36,7 +36,7 @@ func (c *Withdraw) computeDecision(s *State, _ *Command) (decision, error) {
 	}
 	return newEffect(func(log auditor) {
 		run.changeParticipant(c.Member, func(participant *Participant) {
-			participant.IsWithdrawn, participant.IsDeclining, participant.WithdrawalReason = true, c.IsDecline, truncateDetail(c.Reason)
+			participant.IsWithdrawn, participant.IsDeclining, participant.WithdrawalReason = true, c.IsDecline, TruncateDetail(c.Reason)
 			participant.IsAway = c.IsAway
 		})
 		if c.IsDecline && run.Round != nil {

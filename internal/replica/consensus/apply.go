@@ -10,7 +10,8 @@ import (
 
 // StateMachine is the replicated application state. Its methods are called from one goroutine.
 type StateMachine interface {
-	// ApplyCommand executes a committed command. It must be deterministic.
+	// ApplyCommand executes a committed command. It must be deterministic. A leader does not send a nil result to the
+	// proposer, which then answers from its own state machine.
 	ApplyCommand(command []byte) (result []byte)
 	// TakeSnapshot returns the state and every blob that it refers to.
 	TakeSnapshot() (data []byte, blobs []digest.Digest, err error)
@@ -129,7 +130,7 @@ func (c *Core) CompleteTask(task *Task) {
 			applied.blobBytes += c.config.Blobs.GetSize(name)
 		}
 		// The leader answers for the origin, so that a slow disk there does not delay the result.
-		if proposal.Origin == c.config.ID || c.leader == c.config.ID {
+		if proposal.Origin == c.config.ID || (c.leader == c.config.ID && task.values[index] != nil) {
 			c.replyToOrigin(proposal, RemoteResult{Value: task.values[index]})
 		}
 	}

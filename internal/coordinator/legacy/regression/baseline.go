@@ -2,6 +2,8 @@ package regression
 
 import (
 	"math"
+
+	"sparsemerge/internal/format/protocol"
 )
 
 const (
@@ -118,7 +120,7 @@ func (v vote) isAccepted() bool { return v.rise+v.deficit <= v.getResultToleranc
 func (v vote) isWorse() bool    { return v.rise > v.getResultTolerance() }
 
 // IsClearlyWorse compares two aggregates as one member's reports would be compared.
-func IsClearlyWorse(current, best LossPoint, isPublic bool) bool {
+func IsClearlyWorse(current, best protocol.LossPoint, isPublic bool) bool {
 	report := Evaluation{Loss: current.Loss, BaseLoss: current.Loss - current.Change, IsPublic: isPublic}
 	return vote{report: report, rise: current.Change - best.Change}.isWorse()
 }

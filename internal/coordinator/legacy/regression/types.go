@@ -17,14 +17,3 @@ type LossRegression struct {
 	VersionCount     int     `json:"version_count"`
 	CausedPause      bool    `json:"caused_pause"`
 }
-
-// LossPoint is the aggregate of the members' evaluations of one version.
-type LossPoint struct {
-	Version uint32  `json:"version"`
-	Loss    float64 `json:"loss"`
-	// Change is Loss minus the loss of the base model.
-	Change      float64 `json:"change"`
-	ReportCount int     `json:"report_count"`
-	// Representative is true when at least half of the roster reported.
-	Representative bool `json:"representative"`
-}
