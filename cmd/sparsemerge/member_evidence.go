@@ -24,7 +24,7 @@ func newMemberEvidenceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		receipts, err := member.ReadReceipts(*directory)
+		receipts, _, err := member.ReadReceipts(*directory)
 		if err != nil {
 			return err
 		}

@@ -103,12 +103,8 @@ func readTrustedInputs(memberDirectory, keyPath string, index *evidence.Index) (
 	if err != nil {
 		return keys, err
 	}
-	receipts, err := member.ReadReceipts(memberDirectory)
-	if err != nil {
-		return keys, err
-	}
-	index.Receipts = append(index.Receipts, receipts...)
-	index.Terms, err = member.ReadRoundTerms(memberDirectory)
+	receipts, terms, err := member.ReadReceipts(memberDirectory)
+	index.Receipts, index.Terms = append(index.Receipts, receipts...), terms
 	return joined.GetKeyChain(), err
 }
 

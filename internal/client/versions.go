@@ -71,6 +71,16 @@ func (c *Client) OpenCoordinateMap(ctx context.Context, run protocol.RunID, spec
 	return c.openDownload(ctx, newRequest(protocol.RouteCoordinateMap, run), specification.CoordinateMap)
 }
 
+// ReadCoordinateMap returns the verified coordinate map of run.
+func (c *Client) ReadCoordinateMap(ctx context.Context, run protocol.RunID, specification protocol.Specification) ([]byte, error) {
+	content, err := c.OpenCoordinateMap(ctx, run, specification)
+	if err != nil {
+		return nil, err
+	}
+	defer content.Close()
+	return io.ReadAll(content)
+}
+
 // GetPlan returns the cheapest way to version for a holder of version *from, or of nothing if from is nil.
 func (c *Client) GetPlan(ctx context.Context, run protocol.RunID, version uint32, from *uint32) (protocol.DownloadPlan, error) {
 	return c.requestPlan(ctx, run, version, from, url.Values{})
@@ -82,15 +92,15 @@ func (c *Client) GetCompressedPlan(ctx context.Context, run protocol.RunID, vers
 }
 
 func (c *Client) requestPlan(ctx context.Context, run protocol.RunID, version uint32, from *uint32, query url.Values) (protocol.DownloadPlan, error) {
-	return callJSON[protocol.DownloadPlan](ctx, c, addHeldVersion(newRequest(protocol.RoutePlan, run, version), from, query), nil)
+	return callJSON[protocol.DownloadPlan](ctx, c, addLocalVersion(newRequest(protocol.RoutePlan, run, version), from, query), nil)
 }
 
 // GetPreviewStep returns the first step to the newest preview for a holder of the preview of *from, or of nothing if from is nil.
 func (c *Client) GetPreviewStep(ctx context.Context, run protocol.RunID, from *uint32) (protocol.PreviewStep, error) {
-	return callJSON[protocol.PreviewStep](ctx, c, addHeldVersion(newRequest(protocol.RoutePreviewPlan, run), from, url.Values{}), nil)
+	return callJSON[protocol.PreviewStep](ctx, c, addLocalVersion(newRequest(protocol.RoutePreviewPlan, run), from, url.Values{}), nil)
 }
 
-func addHeldVersion(message request, from *uint32, query url.Values) request {
+func addLocalVersion(message request, from *uint32, query url.Values) request {
 	if from != nil {
 		query.Set("from", fmt.Sprint(*from))
 	}

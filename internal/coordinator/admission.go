@@ -70,10 +70,7 @@ func (s *admissionService) handleAdmission(call *apiCall) (any, error) {
 
 // admitUpload returns a refusal as the error, once that is logged.
 func (s *admissionService) admitUpload(ctx context.Context, call *apiCall, upload placement.Upload) (answer placement.Admission, err error) {
-	a := &admission{service: s, call: call, upload: upload}
-	if a.run, err = call.parseRun(); err != nil {
-		return answer, err
-	}
+	a := &admission{service: s, call: call, upload: upload, run: call.run}
 	var outcome protocol.Outcome
 	if err = a.parseHeader(); err == nil && upload.Digest.IsZero() {
 		answer.Terms, err = a.findTerms(ctx)
@@ -209,20 +206,17 @@ func (a *admission) isSignedWithRotatedKey() (isRotated bool) {
 
 // submitUntilDecided waits for the decision of a pending update, so that the member uploads it once.
 // A client without heartbeats cannot tell that wait from a hung replica, and gets the refusal at once.
-func (a *admission) submitUntilDecided(ctx context.Context, save round.Save) (protocol.Outcome, error) {
+func (a *admission) submitUntilDecided(ctx context.Context, save round.Save) (_ protocol.Outcome, err error) {
 	save.Update.Stores = a.upload.Stores
-	for {
-		progress := a.service.machine.watchProgress()
-		result, err := a.executeAcrossElection(ctx, &round.Command{Save: &save, Confirmations: a.upload.Confirmations})
-		if a.isDeferred = result.IsDeferred; !a.isDeferred || !a.upload.HasHeartbeats || !a.service.log.isConnected.Load() {
-			return result.Outcome, err
-		}
-		select {
-		case <-progress:
-		case <-ctx.Done():
-			return "", ctx.Err()
-		}
+	var result round.Result
+	if !a.service.machine.progress.WaitUntil(ctx, func() bool {
+		result, err = a.executeAcrossElection(ctx, &round.Command{Save: &save, Confirmations: a.upload.Confirmations})
+		a.isDeferred = result.IsDeferred
+		return !a.isDeferred || !a.upload.HasHeartbeats || !a.service.log.isConnected.Load()
+	}) {
+		return "", ctx.Err()
 	}
+	return result.Outcome, err
 }
 
 // executeAcrossElection repeats a command that was lost with the leader, or previewed before this replica had applied the

@@ -23,7 +23,9 @@ type apiCall struct {
 	request  *http.Request
 	peer     identity.Peer
 	// member is the id of the authenticated member, or 0.
-	member      uint32
+	member uint32
+	// run is the id in the request's path, or zero.
+	run         protocol.RunID
 	barrierTime time.Duration
 }
 
@@ -52,11 +54,26 @@ func (a *apiCall) readJSON(destination any) error {
 	return nil
 }
 
-func (a *apiCall) parseRun() (run protocol.RunID, err error) {
-	if err := run.UnmarshalText([]byte(a.request.PathValue("run"))); err != nil {
-		return run, protocol.NewRefusal(protocol.CodeMalformed, "%v", err)
+// parseRun sets a.run.
+func (a *apiCall) parseRun() error {
+	if text := a.request.PathValue("run"); text != "" {
+		if err := a.run.UnmarshalText([]byte(text)); err != nil {
+			a.run = protocol.RunID{}
+			return protocol.NewRefusal(protocol.CodeMalformed, "%v", err)
+		}
 	}
-	return run, nil
+	return nil
+}
+
+// decodeBody passes the request's JSON body to serve.
+func decodeBody[Body any](serve func(*apiCall, Body) (any, error)) handler {
+	return func(call *apiCall) (any, error) {
+		var body Body
+		if err := call.readJSON(&body); err != nil {
+			return nil, err
+		}
+		return serve(call, body)
+	}
 }
 
 func (a *apiCall) checkProtocolLevel() error {
@@ -69,13 +86,4 @@ func parseVersion(text string) (uint32, error) {
 		return 0, protocol.NewRefusal(protocol.CodeMalformed, "version %.40q is not a 32-bit unsigned integer", text)
 	}
 	return uint32(version), nil
-}
-
-// readRunRequest returns the run in the path and decodes the body into destination.
-func (a *apiCall) readRunRequest(destination any) (protocol.RunID, error) {
-	run, err := a.parseRun()
-	if err != nil {
-		return run, err
-	}
-	return run, a.readJSON(destination)
 }

@@ -76,7 +76,7 @@ func (a *authorizer) newRouteHandler(rule access, serve handler) http.Handler {
 }
 
 func (a *authorizer) authorizeAndServe(call *apiCall, rule access, serve handler) (any, error) {
-	ctx := call.request.Context()
+	ctx, pathError := call.request.Context(), call.parseRun()
 	if rule.allowsAnonymous && identity.IsAnonymous(call.request.TLS) {
 		if !rule.skipsBarrier && a.log.waitForBarrier(ctx) != nil {
 			return nil, errNotReady
@@ -121,6 +121,9 @@ func (a *authorizer) authorizeAndServe(call *apiCall, rule access, serve handler
 		}
 		defer release()
 		call.request = call.request.WithContext(context.WithValue(ctx, memberKeyContextKey{}, call.peer.MemberKey))
+	}
+	if pathError != nil && call.peer.Role != identity.RoleAggregator { // handleAdmission returns it as the member's refusal.
+		return nil, pathError
 	}
 	return serve(call)
 }
@@ -182,16 +185,12 @@ func findMember(state *round.State, call *apiCall) (*round.Member, error) {
 // checkRunAccess refuses a member's request whose path names a run that does not include it, or a restored run.
 // The backup may predate versions and receipts that the member has seen.
 func checkRunAccess(state *round.State, call *apiCall) error {
-	if call.request.PathValue("run") == "" {
-		return nil
-	}
-	id, _ := call.parseRun()
-	switch run, err := state.FindRun(id); {
-	case err != nil: // The route's handler refuses a malformed or unknown id.
+	switch run, err := state.FindRun(call.run); {
+	case call.request.PathValue("run") == "" || err != nil: // The route's handler refuses an unknown id.
 	case run.Ending == protocol.RunRestored:
-		return protocol.NewRefusal(protocol.CodeNotFound, "run %s ended when the cluster was restored from a backup", id)
+		return protocol.NewRefusal(protocol.CodeNotFound, "run %s ended when the cluster was restored from a backup", run.ID)
 	case !run.IncludesMember(call.member):
-		return protocol.NewRefusal(protocol.CodeForbidden, "run %s does not include member %d", id, call.member)
+		return protocol.NewRefusal(protocol.CodeForbidden, "run %s does not include member %d", run.ID, call.member)
 	}
 	return nil
 }

@@ -144,21 +144,13 @@ func (o *cacheOrigin) computeChunkIndex(name digest.Digest) (index shard.ChunkIn
 	})
 }
 
-// waitForNews returns the cache's part of a heartbeat reply once the state differs from known, or after shard.HeartbeatInterval.
-func (o *cacheOrigin) waitForNews(ctx context.Context, known shard.CacheState) (reply shard.HeartbeatReply) {
+// waitForStateChange returns the cache's part of a heartbeat reply once the state differs from known, or after shard.HeartbeatInterval.
+func (o *cacheOrigin) waitForStateChange(ctx context.Context, known shard.CacheState) (reply shard.HeartbeatReply) {
 	startTime := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, shard.HeartbeatInterval)
 	defer cancel()
-	for {
-		progress := o.machine.watchProgress()
-		if reply.CacheState = o.getCacheState(); reply.CacheState != known || ctx.Err() != nil {
-			break
-		}
-		select {
-		case <-progress:
-		case <-ctx.Done():
-		}
-	}
+	o.machine.progress.WaitUntil(ctx, func() bool { return o.getCacheState() != known })
+	reply.CacheState = o.getCacheState()
 	if reply.NewestBlob != known.NewestBlob && !reply.NewestBlob.IsZero() {
 		indices := make(chan *shard.ChunkIndex, 1)
 		go func(name digest.Digest) {
@@ -209,24 +201,16 @@ func (o *cacheOrigin) waitForCaches(serve handler) handler {
 	}
 }
 
-func (o *cacheOrigin) handleHeartbeat(call *apiCall) (any, error) {
-	var message shard.Heartbeat
-	if err := call.readJSON(&message); err != nil {
-		return nil, err
-	}
+func (o *cacheOrigin) handleHeartbeat(call *apiCall, message shard.Heartbeat) (any, error) {
 	if err := o.pool.RecordHeartbeat(message, call.request.TLS.PeerCertificates[0]); err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "invalid heartbeat: %v", err)
 	}
-	reply := o.waitForNews(call.request.Context(), message.CacheState)
+	reply := o.waitForStateChange(call.request.Context(), message.CacheState)
 	reply.Coordinators = o.listCoordinators()
 	return reply, nil
 }
 
-func (o *cacheOrigin) handleGrant(call *apiCall) (_ any, err error) {
-	var request shard.GrantRequest
-	if err := call.readJSON(&request); err != nil {
-		return nil, err
-	}
+func (o *cacheOrigin) handleGrant(call *apiCall, request shard.GrantRequest) (_ any, err error) {
 	call.peer.MemberKey = request.MemberKey
 	o.machine.readState(func(state *round.State) { _, err = findMember(state, call) })
 	if err != nil || request.Blob.IsZero() {

@@ -24,10 +24,8 @@ func parseQueryInteger(request *http.Request, name string, minimum, maximum int)
 
 // handleWeights streams the newest version from the weights cache, so a response holds the memory of one segment.
 func (d *downloadService) handleWeights(call *apiCall) (any, error) {
-	var id protocol.RunID
 	var start, end int
 	if err := d.readRequestedVersion(call, func(run *round.Run, _ uint32) (err error) {
-		id = run.ID
 		if start, err = parseQueryInteger(call.request, "start", 0, run.ParameterCount-1); err == nil {
 			end, err = parseQueryInteger(call.request, "end", start+1, run.ParameterCount)
 		}
@@ -35,7 +33,7 @@ func (d *downloadService) handleWeights(call *apiCall) (any, error) {
 	}); err != nil {
 		return nil, err
 	}
-	ctx := call.request.Context()
+	ctx, id := call.request.Context(), call.run
 	firstVersion, values, err := d.copySegment(ctx, id, start)
 	if err != nil {
 		return nil, err
@@ -55,18 +53,14 @@ func (d *downloadService) handleWeights(call *apiCall) (any, error) {
 }
 
 // copySegment returns the newest published version's number and its segment at start.
-func (d *downloadService) copySegment(ctx context.Context, id protocol.RunID, start int) (uint32, []float32, error) {
-	for {
-		progress := d.machine.watchProgress()
-		if version, values, err := d.copyPublishedSegment(ctx, id, start); values != nil || err != nil {
-			return version, values, err
-		}
-		select {
-		case <-progress:
-		case <-ctx.Done():
-			return 0, nil, ctx.Err()
-		}
+func (d *downloadService) copySegment(ctx context.Context, id protocol.RunID, start int) (version uint32, values []float32, err error) {
+	if !d.machine.progress.WaitUntil(ctx, func() bool {
+		version, values, err = d.copyPublishedSegment(ctx, id, start)
+		return values != nil || err != nil
+	}) {
+		err = ctx.Err()
 	}
+	return version, values, err
 }
 
 // copyPublishedSegment returns no values while the cache holds a version that is not published yet.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -24,19 +25,13 @@ type downloadService struct {
 	caches   *cacheOrigin
 }
 
-// readRequestedVersion passes the run and the published version in the path to visit.
+// readRequestedVersion passes the run and the published version in the path, or else version 0, to visit.
 func (d *downloadService) readRequestedVersion(call *apiCall, visit func(run *round.Run, version uint32) error) error {
-	id, err := call.parseRun()
+	version, err := parseVersion(cmp.Or(call.request.PathValue("version"), "0"))
 	if err != nil {
 		return err
 	}
-	var version uint32
-	if text := call.request.PathValue("version"); text != "" {
-		if version, err = parseVersion(text); err != nil {
-			return err
-		}
-	}
-	return d.machine.readRun(id, func(run *round.Run) error {
+	return d.machine.readRun(call.run, func(run *round.Run) error {
 		if err := run.CheckPublished(version); err != nil {
 			return err
 		}
@@ -44,19 +39,21 @@ func (d *downloadService) readRequestedVersion(call *apiCall, visit func(run *ro
 	})
 }
 
-// serveVersionBlob serves the blob that find selects. A zero digest means that it is not retained.
-func (d *downloadService) serveVersionBlob(call *apiCall, kind string, find func(run *round.Run, version uint32) digest.Digest) (any, error) {
+// serveRunBlob serves the blob that find selects. If that digest is zero, it answers with the refusal of find.
+func (d *downloadService) serveRunBlob(call *apiCall, find func(run *round.Run, version uint32) (digest.Digest, error)) (any, error) {
 	var name digest.Digest
-	err := d.readRequestedVersion(call, func(run *round.Run, version uint32) error {
-		if name = find(run, version); name.IsZero() {
-			return protocol.NewRefusal(protocol.CodeGone, "version %d has no retained %s; request a download plan", version, kind)
-		}
-		return nil
+	err := d.readRequestedVersion(call, func(run *round.Run, version uint32) (refusal error) {
+		name, refusal = find(run, version)
+		return refusal
 	})
-	if err != nil {
+	if name.IsZero() {
 		return nil, err
 	}
 	return nil, d.caches.serveBlob(call, name)
+}
+
+func refuseExpiredBlob(kind string, version uint32) error {
+	return protocol.NewRefusal(protocol.CodeGone, "version %d has no retained %s; request a download plan", version, kind)
 }
 
 // serveBlob keeps the file open while it is sent, so retention cannot cut a download short.
@@ -77,20 +74,18 @@ func serveContent(call *apiCall, name digest.Digest, content io.ReadSeeker) {
 }
 
 func (d *downloadService) handleSpecification(call *apiCall) (any, error) {
-	return d.serveVersionBlob(call, "specification", func(run *round.Run, _ uint32) digest.Digest { return run.Specification })
+	return d.serveRunBlob(call, func(run *round.Run, version uint32) (digest.Digest, error) {
+		return run.Specification, refuseExpiredBlob("specification", version)
+	})
 }
 
 // handleManifest gives a member only its excerpt of a manifest that lists updates.
 func (d *downloadService) handleManifest(call *apiCall) (any, error) {
-	var id protocol.RunID
-	var version uint32
-	if err := d.readRequestedVersion(call, func(run *round.Run, requested uint32) error {
-		id, version = run.ID, requested
-		return nil
-	}); err != nil {
+	version, err := parseVersion(call.request.PathValue("version"))
+	if err != nil {
 		return nil, err
 	}
-	stored, err := d.versions.readManifest(call.request.Context(), id, version)
+	stored, err := d.versions.readManifest(call.request.Context(), call.run, version)
 	if err != nil {
 		return nil, err
 	}
@@ -102,35 +97,33 @@ func (d *downloadService) handleManifest(call *apiCall) (any, error) {
 }
 
 func (d *downloadService) handleDelta(call *apiCall) (any, error) {
-	return d.serveVersionBlob(call, "delta", func(run *round.Run, version uint32) digest.Digest { return run.Retained.Deltas[version].Digest })
+	return d.serveRunBlob(call, func(run *round.Run, version uint32) (digest.Digest, error) {
+		return run.Retained.Deltas[version].Digest, refuseExpiredBlob("delta", version)
+	})
 }
 
 func (d *downloadService) handleCheckpoint(call *apiCall) (any, error) {
-	return d.serveVersionBlob(call, "checkpoint", func(run *round.Run, version uint32) digest.Digest {
-		return run.Retained.Checkpoints[version].Digest
+	return d.serveRunBlob(call, func(run *round.Run, version uint32) (digest.Digest, error) {
+		return run.Retained.Checkpoints[version].Digest, refuseExpiredBlob("checkpoint", version)
 	})
 }
 
 // handleDownload serves only the blobs that the run lists for download. A member also knows the digests of manifests and updates.
 func (d *downloadService) handleDownload(call *apiCall) (any, error) {
-	var blob protocol.BlobReference
-	if err := d.readRequestedVersion(call, func(run *round.Run, _ uint32) error {
-		for _, blob = range run.ListDownloads() {
+	return d.serveRunBlob(call, func(run *round.Run, _ uint32) (digest.Digest, error) {
+		for _, blob := range run.ListDownloads() {
 			if blob.Digest.String() == call.request.PathValue("digest") {
-				return nil
+				return blob.Digest, nil
 			}
 		}
-		return protocol.NewRefusal(protocol.CodeGone, "run %s retains no download %.80q; request a plan", run.ID, call.request.PathValue("digest"))
-	}); err != nil {
-		return nil, err
-	}
-	return nil, d.caches.serveBlob(call, blob.Digest)
+		return digest.Digest{}, protocol.NewRefusal(protocol.CodeGone, "run %s retains no download %.80q; request a plan", run.ID, call.request.PathValue("digest"))
+	})
 }
 
-// parseHeldVersion returns nil if the query does not name a version that the client holds.
+// parseLocalVersion returns nil if the query does not name a version that the client holds.
 //
 //nolint:nilnil // Such a query is regular.
-func parseHeldVersion(query url.Values) (*uint32, error) {
+func parseLocalVersion(query url.Values) (*uint32, error) {
 	if !query.Has("from") {
 		return nil, nil
 	}
@@ -139,7 +132,7 @@ func parseHeldVersion(query url.Values) (*uint32, error) {
 }
 
 func (d *downloadService) handlePreviewPlan(call *apiCall) (any, error) {
-	from, err := parseHeldVersion(call.request.URL.Query())
+	from, err := parseLocalVersion(call.request.URL.Query())
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +147,7 @@ func (d *downloadService) handlePreviewPlan(call *apiCall) (any, error) {
 // handlePlan waits for the compressed checkpoint of a run that has just finished, because all members then ask for it.
 func (d *downloadService) handlePlan(call *apiCall) (any, error) {
 	query := call.request.URL.Query()
-	from, err := parseHeldVersion(query)
+	from, err := parseLocalVersion(query)
 	if err != nil {
 		return nil, err
 	}
@@ -178,15 +171,7 @@ func (d *downloadService) handlePlan(call *apiCall) (any, error) {
 }
 
 func (d *downloadService) handleCoordinateMap(call *apiCall) (any, error) {
-	var name digest.Digest
-	err := d.readRequestedVersion(call, func(run *round.Run, _ uint32) error {
-		if name = run.CoordinateMap; name.IsZero() {
-			return protocol.NewRefusal(protocol.CodeNotFound, "run %s has no coordinate map", run.ID)
-		}
-		return nil
+	return d.serveRunBlob(call, func(run *round.Run, _ uint32) (digest.Digest, error) {
+		return run.CoordinateMap, protocol.NewRefusal(protocol.CodeNotFound, "run %s has no coordinate map", run.ID)
 	})
-	if err != nil {
-		return nil, err
-	}
-	return nil, d.caches.serveBlob(call, name)
 }

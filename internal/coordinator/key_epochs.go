@@ -37,11 +37,7 @@ func (o *operatorService) handleSigningKeyState(*apiCall) (any, error) {
 	return response, nil
 }
 
-func (o *operatorService) handleAddKeyEpoch(call *apiCall) (any, error) {
-	var signed protocol.SignedKeyEpoch
-	if err := call.readJSON(&signed); err != nil {
-		return nil, err
-	}
+func (o *operatorService) handleAddKeyEpoch(call *apiCall, signed protocol.SignedKeyEpoch) (any, error) {
 	chain, err := o.verifyKeyEpochs(signed)
 	if err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "%v", err)

@@ -103,8 +103,7 @@ func (m *machine) TakeSnapshot() ([]byte, []digest.Digest, error) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	if m.earlierState != nil {
-		content, err := m.earlierState.EncodeSnapshot()
-		return content, m.earlierState.ListBlobs(), err
+		return m.earlierState.TakeSnapshot()
 	}
 	content, err := m.state.EncodeSnapshot()
 	return content, m.state.ListBlobs(), err

@@ -40,47 +40,26 @@ func (o *operatorService) executeOperatorCommand(call *apiCall, command *round.C
 	return acknowledged, err
 }
 
-func (o *operatorService) handleControlRun(call *apiCall) (any, error) {
-	var control protocol.RunControl
-	run, err := call.readRunRequest(&control)
-	if err != nil {
-		return nil, err
-	}
-	return o.executeOperatorCommand(call, &round.Command{ControlRun: &round.ControlRun{Run: run, Action: control.Action}})
+func (o *operatorService) handleControlRun(call *apiCall, control protocol.RunControl) (any, error) {
+	return o.executeOperatorCommand(call, &round.Command{ControlRun: &round.ControlRun{Run: call.run, Action: control.Action}})
 }
 
-func (o *operatorService) handleUpdateRun(call *apiCall) (_ any, err error) {
-	var command round.UpdateRun
-	if command.Run, err = call.readRunRequest(&command.Update); err != nil {
+func (o *operatorService) handleUpdateRun(call *apiCall, update protocol.RunUpdate) (any, error) {
+	if err := update.Settings.ValidateFields(); err != nil {
 		return nil, err
 	}
-	if err := command.Update.Settings.ValidateFields(); err != nil {
-		return nil, err
-	}
-	return o.executeOperatorCommand(call, &round.Command{UpdateRun: &command})
+	return o.executeOperatorCommand(call, &round.Command{UpdateRun: &round.UpdateRun{Run: call.run, Update: update}})
 }
 
-func (o *operatorService) handleInvite(call *apiCall) (any, error) {
-	var invite round.Invite
-	if err := call.readJSON(&invite.Invitations); err != nil {
-		return nil, err
-	}
-	return o.executeOperatorCommand(call, &round.Command{Invite: &invite})
+func (o *operatorService) handleInvite(call *apiCall, invitations []protocol.InvitationRequest) (any, error) {
+	return o.executeOperatorCommand(call, &round.Command{Invite: &round.Invite{Invitations: invitations}})
 }
 
-func (o *operatorService) handleChangeMember(call *apiCall) (any, error) {
-	var change round.ChangeMember
-	if err := call.readJSON(&change); err != nil {
-		return nil, err
-	}
+func (o *operatorService) handleChangeMember(call *apiCall, change round.ChangeMember) (any, error) {
 	return o.executeOperatorCommand(call, &round.Command{ChangeMember: &change})
 }
 
-func (o *operatorService) handleReplaceReplica(call *apiCall) (any, error) {
-	var replacement protocol.ReplicaReplacement
-	if err := call.readJSON(&replacement); err != nil {
-		return nil, err
-	}
+func (o *operatorService) handleReplaceReplica(call *apiCall, replacement protocol.ReplicaReplacement) (any, error) {
 	err := o.node.ReplaceVoter(call.request.Context(), replacement.OldID, replacement.NewID, replacement.Address)
 	if errors.Is(err, replica.ErrInvalidReplacement) {
 		return nil, protocol.NewRefusal(protocol.CodeConflict, "%v", err)

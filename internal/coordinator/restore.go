@@ -9,11 +9,7 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-func (o *operatorService) handleRestore(call *apiCall) (any, error) {
-	var backup protocol.Backup
-	if err := call.readJSON(&backup); err != nil {
-		return nil, err
-	}
+func (o *operatorService) handleRestore(call *apiCall, backup protocol.Backup) (any, error) {
 	state, err := legacy.ParseBackup(backup.State)
 	if err != nil {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "backup: %v", err)

@@ -48,12 +48,8 @@ func (r *resultService) recordSelections(ctx context.Context) (err error) {
 }
 
 func (r *resultService) handleCandidate(call *apiCall) (any, error) {
-	id, err := call.parseRun()
-	if err != nil {
-		return nil, err
-	}
 	var candidate protocol.Candidate
-	err = r.machine.readRun(id, func(run *round.Run) error {
+	err := r.machine.readRun(call.run, func(run *round.Run) error {
 		var finalVersion *uint32
 		if run.Ending == protocol.RunFinished {
 			finalVersion = new(run.GetVersion())
@@ -69,10 +65,7 @@ func (r *resultService) handleCandidate(call *apiCall) (any, error) {
 // handleResult starts the timeouts of a pending result at its first request. The wait outlasts the request, so that a
 // repeated one does not restart them. It serves all callers, and so does not depend on the first one's key.
 func (r *resultService) handleResult(call *apiCall) (any, error) {
-	id, err := call.parseRun()
-	if err != nil {
-		return nil, err
-	}
+	id := call.run
 	if result, err := r.readResult(id); !result.IsPending {
 		return result, err
 	}

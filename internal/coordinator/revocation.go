@@ -23,11 +23,7 @@ func (o *operatorService) handleGetRevocations(*apiCall) (any, error) {
 
 // handleAddRevocations refuses a cutoff that would also revoke the caller or later renewals, so the holder of an older
 // operator certificate cannot revoke a newer one.
-func (o *operatorService) handleAddRevocations(call *apiCall) (any, error) {
-	var revocations protocol.Revocations
-	if err := call.readJSON(&revocations); err != nil {
-		return nil, err
-	}
+func (o *operatorService) handleAddRevocations(call *apiCall, revocations protocol.Revocations) (any, error) {
 	if revocations.IsRevoked(call.request.TLS.PeerCertificates[0]) {
 		return nil, protocol.NewRefusal(protocol.CodeConflict, "the request would revoke its own certificate; issue a new one first")
 	}

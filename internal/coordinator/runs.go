@@ -17,12 +17,8 @@ import (
 	"sparsemerge/internal/learning/recipe"
 )
 
-func (o *operatorService) handleCreateRun(call *apiCall) (any, error) {
+func (o *operatorService) handleCreateRun(call *apiCall, request protocol.RunRequest) (any, error) {
 	ctx := call.request.Context()
-	var request protocol.RunRequest
-	if err := call.readJSON(&request); err != nil {
-		return nil, err
-	}
 	if err := call.checkProtocolLevel(); err != nil {
 		return nil, err
 	}

@@ -121,11 +121,7 @@ func (k *keyring) handleSigningKeyRequest(call *apiCall) (any, error) {
 	return nil, protocol.NewRefusal(protocol.CodeForbidden, "%s is not one of the cluster's coordinators", call.peer.Name)
 }
 
-func (k *keyring) handleStoreSigningKey(call *apiCall) (any, error) {
-	var received protocol.SigningKeySeed
-	if err := call.readJSON(&received); err != nil {
-		return nil, err
-	}
+func (k *keyring) handleStoreSigningKey(call *apiCall, received protocol.SigningKeySeed) (any, error) {
 	if len(received.Seed) != ed25519.SeedSize {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "seed has %d bytes, expected %d", len(received.Seed), ed25519.SeedSize)
 	}

@@ -25,7 +25,7 @@ func (m *machine) applyEarlierCommand(content []byte) (isSupported bool) {
 	}
 	m.earlierState.ApplyCommand(&command)
 	if command.Restore != nil {
-		m.unlistedBlobs = m.earlierState.ListBlobs()
+		_, m.unlistedBlobs, _ = m.earlierState.TakeSnapshot() // The next snapshot reports an error.
 	}
 	if command.RevokeCertificates != nil || command.Restore != nil {
 		m.addRevocations(m.earlierState.Revocations)

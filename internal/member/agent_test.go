@@ -74,7 +74,7 @@ func TestAgentFollowsTheLifeCycleOfRunsAndMembership(t *testing.T) {
 	waitUntil(t, "the agent exits", func() bool { return !m.agent.IsRunning() })
 	require.Equal(t, 4, m.agent.GetExitState().ExitCode())
 	require.Contains(t, findFinding(t, m.directory, "membership").Fix, "revoked")
-	status, err := member.GetStatus(t.Context(), m.directory)
+	status, err := member.GetRunStatus(t.Context(), m.directory, "")
 	require.NoError(t, err)
 	require.False(t, status.AgentRunning)
 	require.Equal(t, 2, status.SavedCount)

@@ -9,6 +9,7 @@ import (
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/adapter"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/wait"
 )
 
 const (
@@ -68,12 +69,7 @@ func (f *resultFetcher) handleCandidate(request *http.Request) (any, error) {
 
 // watchCandidate cancels a download, which can take minutes, once the other members' evaluations suffice.
 func (f *resultFetcher) watchCandidate(ctx context.Context, run protocol.RunID, cancel context.CancelCauseFunc) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(candidatePollInterval):
-		}
+	for wait.SleepForDuration(ctx, candidatePollInterval) {
 		if candidate, err := f.cluster.GetCandidate(ctx, run); err == nil && candidate.Version == nil {
 			cancel(errCandidateObsolete)
 		}

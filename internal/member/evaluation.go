@@ -108,12 +108,8 @@ func (e *evaluationReporter) sendEvaluation(ctx context.Context, request Evaluat
 
 // waitForEvaluations returns once no evaluation is being delivered.
 func (e *evaluationReporter) waitForEvaluations(ctx context.Context) error {
-	for changed := e.completions.GetChannel(); e.pendingCount.Load() > 0; changed = e.completions.GetChannel() {
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	if !e.completions.WaitUntil(ctx, func() bool { return e.pendingCount.Load() == 0 }) {
+		return ctx.Err()
 	}
 	return nil
 }

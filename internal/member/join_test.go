@@ -219,7 +219,7 @@ func TestDamagedDatabaseIsAnErrorAndNotACrash(t *testing.T) {
 		finding := findFinding(t, m.directory, "state")
 		require.Equal(t, member.SeverityFailure, finding.Severity, "%d bytes", len(damaged))
 		require.Contains(t, finding.Fix, "move it away")
-		_, err := member.GetStatus(t.Context(), m.directory)
+		_, err := member.GetRunStatus(t.Context(), m.directory, "")
 		require.ErrorContains(t, err, "state.db")
 		require.ErrorContains(t, member.RunAgent(t.Context(), member.AgentOptions{Directory: m.directory, Logger: slog.Default()}), "move it away")
 	}

@@ -100,32 +100,21 @@ func ReadRunLedger(directory, experiment string) (ledger Ledger, err error) {
 	return ledger, err
 }
 
-// ReadReceipts returns the receipts that the ledger retains, in order, also while its agent runs.
-func ReadReceipts(directory string) (receipts []protocol.Signed[protocol.Receipt], err error) {
+// ReadReceipts returns the receipts that the ledger retains, and the terms of its saved updates, also while its agent runs.
+func ReadReceipts(directory string) (receipts []protocol.Signed[protocol.Receipt], terms []protocol.RoundTerms, err error) {
 	err = readDatabase(directory, func(_ *state, transaction *bbolt.Tx) error {
 		records, err := readRecords(transaction, receiptBucket, ledgerBucket)
 		for _, record := range records {
 			if record.Receipt != nil {
 				receipts = append(receipts, *record.Receipt)
 			}
-		}
-		return err
-	})
-	return receipts, err
-}
-
-// ReadRoundTerms returns the terms of the saved updates that the ledger retains, also while its agent runs.
-func ReadRoundTerms(directory string) (terms []protocol.RoundTerms, err error) {
-	err = readDatabase(directory, func(_ *state, transaction *bbolt.Tx) error {
-		records, err := readRecords(transaction, receiptBucket, ledgerBucket)
-		for _, record := range records {
 			if record.Terms.Round > 0 {
 				terms = append(terms, record.Terms)
 			}
 		}
 		return err
 	})
-	return terms, err
+	return receipts, terms, err
 }
 
 func readRecords(transaction *bbolt.Tx, bucketNames ...[]byte) (records []LedgerRecord, err error) {

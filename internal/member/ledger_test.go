@@ -77,7 +77,7 @@ func TestLedgerStopsGrowingAndRetainsDisputedReceipts(t *testing.T) {
 	m.trainRounds(roundCount)
 	// The last receipt may follow the last publication.
 	waitUntil(t, "the ledger is within its limit", func() bool { return len(m.readLedger().Records) <= member.LedgerRecordLimit+1 })
-	receipts, err := member.ReadReceipts(m.directory)
+	receipts, _, err := member.ReadReceipts(m.directory)
 	require.NoError(t, err)
 	require.Subset(t, receipts, expected)
 	require.Contains(t, receipts, hidden, "the cluster shows no manifest of that run")

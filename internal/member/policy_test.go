@@ -88,7 +88,7 @@ func TestMemberDeclinesARunThatDisclosesMoreThanItsFirst(t *testing.T) {
 			lenient.trainRounds(2)
 			lenient.waitForTask() // The next round must open before the member rejoins, so that its roster is known.
 			require.NoError(t, strict.agent.StopProcess())
-			status, err := member.GetStatus(t.Context(), strict.directory)
+			status, err := member.GetRunStatus(t.Context(), strict.directory, "")
 			require.NoError(t, err)
 			require.Equal(t, lines, status.PolicyRefusal.Lines)
 			require.Zero(t, status.AcceptedSequence)

@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -93,7 +92,7 @@ func (f *resultFetcher) handleAdapter(request *http.Request) (any, error) {
 	}
 	version, err := f.downloadResult(request.Context(), run, selected)
 	if err == nil && version.Specification.HasCoordinateMap() {
-		version.CoordinateMap, err = f.readCoordinateMap(request.Context(), run, version.Specification)
+		version.CoordinateMap, err = f.cluster.ReadCoordinateMap(request.Context(), run, version.Specification)
 	}
 	if err != nil {
 		return nil, convertMissingRun(run, err)
@@ -176,13 +175,4 @@ func (f *resultFetcher) downloadEarlierVersion(ctx context.Context, run protocol
 		return adapter.Version{}, fmt.Errorf("download version %d: %w", version, err)
 	}
 	return adapter.Version{Specification: specification, Values: earlier.Values}, nil
-}
-
-func (f *resultFetcher) readCoordinateMap(ctx context.Context, run protocol.RunID, specification protocol.Specification) ([]byte, error) {
-	content, err := f.cluster.OpenCoordinateMap(ctx, run, specification)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = content.Close() }()
-	return io.ReadAll(content)
 }

@@ -19,7 +19,7 @@ func TestExpiredTermsAreRetainedIfTheManifestContradictsThem(t *testing.T) {
 	m.trainRounds(1)
 	m.waitForTask()
 	require.NoError(t, m.agent.StopProcess())
-	terms, err := member.ReadRoundTerms(m.directory)
+	_, terms, err := member.ReadReceipts(m.directory)
 	require.NoError(t, err)
 	require.Len(t, terms, 1)
 	require.NoError(t, terms[0].CheckManifest(m.getManifest(1)))
@@ -30,7 +30,7 @@ func TestExpiredTermsAreRetainedIfTheManifestContradictsThem(t *testing.T) {
 	m.appendRecords(append(records, slices.Repeat([]member.LedgerRecord{{Event: member.EventSelected}}, member.LedgerRecordLimit)...))
 	m.startAgent()
 	waitUntil(t, "the terms are disputed", func() bool { return m.countEvents(member.EventDisputed) == 1 })
-	terms, err = member.ReadRoundTerms(m.directory)
+	_, terms, err = member.ReadReceipts(m.directory)
 	require.NoError(t, err)
 	require.Equal(t, []protocol.RoundTerms{contradicted}, terms)
 }

@@ -87,17 +87,7 @@ func removeOtherFiles(tensorDirectory string, names []string, run *runState) {
 
 // waitUntil evaluates condition now and after each change of the view or the state. It returns false if ctx ends first.
 func (s *stateStore) waitUntil(ctx context.Context, condition func() bool) bool {
-	for {
-		changed := s.changes.GetChannel()
-		if condition() {
-			return true
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return false
-		}
-	}
+	return s.changes.WaitUntil(ctx, condition)
 }
 
 // repeatOnChange calls action now, after each change and at least once per interval, until ctx ends.

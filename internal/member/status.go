@@ -73,12 +73,7 @@ type Status struct {
 	RequiredLinkMbit float64 `json:"required_link_mbit"`
 }
 
-// GetStatus asks the directory's agent or, if none runs, reads the stored state.
-func GetStatus(ctx context.Context, directory string) (Status, error) {
-	return GetRunStatus(ctx, directory, "")
-}
-
-// GetRunStatus is GetStatus for an experiment.
+// GetRunStatus asks the directory's agent or, if none runs, reads the stored state. An empty experiment selects the production run.
 func GetRunStatus(ctx context.Context, directory, experiment string) (Status, error) {
 	loaded, err := LoadConfig(directory)
 	if err := cmp.Or(err, checkExperiment(directory, experiment)); err != nil {

@@ -27,7 +27,7 @@ func TestStatusOutlastsAStoppingAgent(t *testing.T) {
 	}()
 	require.NoError(t, os.WriteFile(filepath.Join(m.directory, "agent.address"), []byte(socketPath), 0o600))
 
-	status, err := member.GetStatus(t.Context(), m.directory)
+	status, err := member.GetRunStatus(t.Context(), m.directory, "")
 	require.NoError(t, err)
 	require.Equal(t, "firm", status.Name)
 	require.False(t, status.AgentRunning)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -102,20 +101,11 @@ func (c *runCopy) downloadVersion(ctx context.Context, version uint32) (adapter.
 		return adapter.Version{}, fmt.Errorf("download version %d: %w", version, err)
 	}
 	if c.version.Specification.HasCoordinateMap() && c.version.CoordinateMap == nil { // It never expires, so it is downloaded last.
-		coordinateMap, err := c.downloadCoordinateMap(ctx)
+		coordinateMap, err := c.cluster.ReadCoordinateMap(ctx, c.weights.Run, c.version.Specification)
 		if err != nil {
 			return adapter.Version{}, fmt.Errorf("download the coordinate map: %w", err)
 		}
 		c.version.CoordinateMap = coordinateMap
 	}
 	return c.version, nil
-}
-
-func (c *runCopy) downloadCoordinateMap(ctx context.Context) ([]byte, error) {
-	content, err := c.cluster.OpenCoordinateMap(ctx, c.weights.Run, c.version.Specification)
-	if err != nil {
-		return nil, err
-	}
-	defer content.Close()
-	return io.ReadAll(content)
 }

@@ -173,15 +173,8 @@ func (s *Store) GetDirectory() placement.Directory {
 func (s *Store) waitForRegistration(ctx context.Context) (placement.Directory, error) {
 	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
 	defer cancel()
-	for {
-		changed := s.directoryChanges.GetChannel()
-		if directory := s.GetDirectory(); directory.Revision > 0 {
-			return directory, nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return placement.Directory{}, fmt.Errorf("no leader has registered the store %s yet", s.config.Credentials.Name)
-		}
+	if !s.directoryChanges.WaitUntil(ctx, func() bool { return s.GetDirectory().Revision > 0 }) {
+		return placement.Directory{}, fmt.Errorf("no leader has registered the store %s yet", s.config.Credentials.Name)
 	}
+	return s.GetDirectory(), nil
 }

@@ -54,7 +54,7 @@ func TestAcknowledgementLostOnSlowLink(t *testing.T) {
 	healUploads()
 	retention := protocol.GetDefaultRunSettings().VersionRetention
 	require.NoError(t, f.Workload.RunRounds(t.Context(), func() bool { return f.Workload.GetProgress().Version > 2*retention }))
-	status, err := member.GetStatus(t.Context(), agent.DataDirectory)
+	status, err := member.GetRunStatus(t.Context(), agent.DataDirectory, "")
 	require.NoError(t, err)
 	require.EqualValues(t, 2, status.OutboxRound, "only a receipt or a manifest may resolve the outbox")
 	heal()

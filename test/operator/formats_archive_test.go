@@ -72,7 +72,7 @@ func TestWriteStoredFormats(t *testing.T) {
 	s.runCommand("cluster", "backup", backupPath) // With a saved update, it would wait for the end of the round.
 	s.submitDelta(saved, s.waitForTask(saved, run), 0)
 	s.waitUntil(func(t *assert.CollectT) {
-		status, err := member.GetStatus(s.t.Context(), saved.directory)
+		status, err := member.GetRunStatus(s.t.Context(), saved.directory, "")
 		require.NoError(t, err)
 		require.Equal(t, run.Version+1, status.LastSavedRound)
 	})

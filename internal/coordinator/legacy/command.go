@@ -2,6 +2,7 @@ package legacy
 
 import (
 	"crypto/ed25519"
+	"reflect"
 	"slices"
 	"time"
 
@@ -78,41 +79,9 @@ const (
 
 // getOperation returns an operation, an operatorOperation or nil.
 func (c *Command) getOperation() any {
-	for _, candidate := range []struct {
-		isSet     bool
-		operation any
-	}{
-		{c.Save != nil, c.Save},
-		{c.RecordDeferral != nil, c.RecordDeferral},
-		{c.Tick != nil, c.Tick},
-		{c.Evaluate != nil, c.Evaluate},
-		{c.Invite != nil, c.Invite},
-		{c.Enrol != nil, c.Enrol},
-		{c.RotateKey != nil, c.RotateKey},
-		{c.ChangeMember != nil, c.ChangeMember},
-		{c.CreateRun != nil, c.CreateRun},
-		{c.ControlRun != nil, c.ControlRun},
-		{c.OpenRound != nil, c.OpenRound},
-		{c.Publish != nil, c.Publish},
-		{c.AddCheckpoint != nil, c.AddCheckpoint},
-		{c.RecordResult != nil, c.RecordResult},
-		{c.Screen != nil, c.Screen},
-		{c.LogRefusal != nil, c.LogRefusal},
-		{c.LogStateLoss != nil, c.LogStateLoss},
-		{c.CountRefusals != nil, c.CountRefusals},
-		{c.ArchiveAudit != nil, c.ArchiveAudit},
-		{c.Restore != nil, c.Restore},
-		{c.Upgrade != nil, c.Upgrade},
-		{c.UpdateRun != nil, c.UpdateRun},
-		{c.RecordContacts != nil, c.RecordContacts},
-		{c.Withdraw != nil, c.Withdraw},
-		{c.RevokeCertificates != nil, c.RevokeCertificates},
-		{c.RecordConnection != nil, c.RecordConnection},
-		{c.RecordStateMark != nil, c.RecordStateMark},
-		{c.RecordAbstention != nil, c.RecordAbstention},
-	} {
-		if candidate.isSet {
-			return candidate.operation
+	for _, field := range reflect.ValueOf(c).Elem().Fields() {
+		if field.Kind() == reflect.Pointer && !field.IsNil() {
+			return field.Interface()
 		}
 	}
 	return nil

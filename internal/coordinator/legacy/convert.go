@@ -10,7 +10,7 @@ import (
 )
 
 // ConvertState returns the state in round.FormatVersion, and leaves s unusable. Fields carry over by their JSON names.
-// The result refers to no blob that s does not.
+// The result refers to the same blobs as s.
 func (s *State) ConvertState() (*round.State, error) {
 	if !s.HasFormat(FormatVersion) {
 		s.upgradeFormat(FormatVersion)
@@ -21,7 +21,7 @@ func (s *State) ConvertState() (*round.State, error) {
 	}
 	s.convertScreening()
 	s.FormatVersion = round.FormatVersion
-	content, err := s.EncodeSnapshot()
+	content, err := json.Marshal(s)
 	if err != nil {
 		return nil, fmt.Errorf("encode the converted state: %w", err)
 	}

@@ -1,21 +1,18 @@
 package legacy
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"sparsemerge/internal/coordinator/legacy/regression"
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
 
-const (
-	// reportWindow is the number of newest versions that take reports, which arrive several short rounds late.
-	reportWindow = 16
-	// maximumPointCount bounds Losses.Final, and with it the state and the status of a long run.
-	maximumPointCount = 500
-)
+// reportWindow is the number of newest versions that take reports, which arrive several short rounds late.
+const reportWindow = 16
 
 // Losses aggregates the members' evaluations. Reports holds those of the versions that are not in Final yet.
 type Losses struct {
@@ -104,26 +101,13 @@ func (s *State) getOldestOpenVersion(run *Run) uint32 {
 	return max(run.GetVersion()+1, window) - window
 }
 
-// downsamplePoints removes the points whose neighbors are closest, except that of the best version.
+// downsamplePoints bounds the length of Final, and keeps the point of the best version.
 func (l *Losses) downsamplePoints() {
 	bestVersion := l.Trend.BestVersion
 	if l.Votes != nil {
 		bestVersion = l.Votes.Tally.BestVersion
 	}
-	for len(l.Final) > maximumPointCount {
-		removedIndex, smallestGap := 0, math.MaxInt
-		for index := 1; index < len(l.Final)-1; index++ {
-			point, gap := l.Final[index], int(l.Final[index+1].Version-l.Final[index-1].Version)
-			if point.Representative {
-				gap *= reportWindow
-			}
-			isBest := bestVersion != nil && *bestVersion == point.Version
-			if gap < smallestGap && !isBest {
-				removedIndex, smallestGap = index, gap
-			}
-		}
-		l.Final = slices.Delete(l.Final, removedIndex, removedIndex+1)
-	}
+	l.Final = round.DownsampleCurve(l.Final, *cmp.Or(bestVersion, new(uint32))) // Version 0 is the first point, which stays anyway.
 }
 
 // findBestVersion returns nil if most members have evaluated no version.
@@ -140,16 +124,6 @@ func (r *Run) pauseRun(cause regression.LossRegression, log auditor) {
 		Event: protocol.EventRunPausedByLoss, Run: r.ID, Round: cause.Version,
 		Detail: fmt.Sprintf("the median loss is %.3g above that of version %d", cause.Increase, cause.ReferenceVersion),
 	})
-}
-
-// findCurrentLoss returns the newest representative point, because only the fastest members may have evaluated a later one.
-func findCurrentLoss(points []protocol.LossPoint) (current *protocol.LossPoint) {
-	for _, point := range points {
-		if current == nil || point.Representative || !current.Representative {
-			current = &point
-		}
-	}
-	return current
 }
 
 // Evaluate records a member's first evaluation of a recent version, and ignores any other.

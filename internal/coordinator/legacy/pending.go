@@ -49,7 +49,7 @@ func (r *Run) savePendingUpdates() {
 		if pending := r.Round.Pending[member]; pending.HasSlot || r.Round.countFreeSlots() > 0 {
 			r.saveUpdate(member, pending.Update)
 		} else {
-			r.Round.markHeld(member)
+			r.Round.markDeferred(member)
 		}
 		delete(r.Round.Pending, member)
 	}

@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -23,6 +24,20 @@ func TestTheLogOfEachReleaseReplaysToIdenticalSnapshots(t *testing.T) {
 	datadriven.Walk(t, "testdata/logs", replayLog)
 }
 
+// expectedBlobCounts are those of the final snapshots of the releases.
+var expectedBlobCounts = map[string]int{
+	"0.1.0.jsonl.gz":            31,
+	"0.2.0.jsonl.gz":            16,
+	"0.3.0-cluster.jsonl.gz":    226,
+	"0.3.0.jsonl.gz":            5,
+	"0.4.0-cluster.jsonl.gz":    75,
+	"0.4.0-regression.jsonl.gz": 32,
+	"0.4.0-result.jsonl.gz":     18,
+	"0.5.0-restore.jsonl.gz":    13,
+	"0.5.0-result.jsonl.gz":     13,
+	"0.5.0-screening.jsonl.gz":  46,
+}
+
 func replayLog(t *testing.T, path string) {
 	file, err := os.Open(path)
 	require.NoError(t, err)
@@ -37,14 +52,17 @@ func replayLog(t *testing.T, path string) {
 		}
 		require.NoError(t, decoder.Decode(&entry))
 		state.ApplyCommand(&entry.Command)
-		snapshot, err := state.EncodeSnapshot()
+		snapshot, err := json.Marshal(state)
 		require.NoError(t, err)
 		snapshot = bytes.ReplaceAll(snapshot, []byte(`"recipe":{"revision":1,`), []byte(`"recipe":{`))
 		require.Equal(t, entry.Snapshot.String(), digest.ComputeSHA256(snapshot).String(), "snapshot after entry %d: %s", index, snapshot)
 	}
 	require.NotEmpty(t, state.Runs)
 
-	blobs, memberCount, version := state.ListBlobs(), len(state.Members), state.GetLastRun().GetVersion()
+	_, blobs, err := state.TakeSnapshot()
+	require.NoError(t, err)
+	require.Len(t, blobs, expectedBlobCounts[filepath.Base(path)])
+	memberCount, version := len(state.Members), state.GetLastRun().GetVersion()
 	state.ApplyCommand(&legacy.Command{FormatVersion: legacy.FormatVersion, Upgrade: &round.Upgrade{}})
 	var results []uint32
 	for _, run := range state.Runs {

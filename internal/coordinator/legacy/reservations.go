@@ -3,6 +3,7 @@ package legacy
 import (
 	"time"
 
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -15,8 +16,8 @@ type Reservations struct {
 	IsEnforced bool `json:"is_enforced,omitzero"`
 	// UploadTime is the duration of one upload on the slowest supported link.
 	UploadTime time.Duration `json:"upload_time,omitzero"`
-	// Held has the members whose valid update waits for a slot.
-	Held map[uint32]bool `json:"held,omitempty"`
+	// Deferred has the members whose valid update waits for a slot.
+	Deferred map[uint32]bool `json:"held,omitempty"`
 	// QuorumTime is the elapsed time of the first Tick after a quorum of updates had arrived, or 0.
 	QuorumTime time.Duration `json:"quorum_time,omitzero"`
 	legacyExpiry
@@ -81,28 +82,24 @@ func (c *RecordDeferral) applyTo(s *State, log auditor) {
 		return
 	}
 	if !round.hasStoredUpdate(c.Member) {
-		round.markHeld(c.Member)
+		round.markDeferred(c.Member)
 	}
 }
 
-func (r *Round) markHeld(member uint32) {
-	if r.Reservations.Held == nil {
-		r.Reservations.Held = map[uint32]bool{}
+func (r *Round) markDeferred(member uint32) {
+	if r.Reservations.Deferred == nil {
+		r.Reservations.Deferred = map[uint32]bool{}
 	}
-	r.Reservations.Held[member] = true
+	r.Reservations.Deferred[member] = true
 }
 
 // HasQuorumArrived reports whether the round would have its quorum without reservations.
 func (r *Round) HasQuorumArrived() bool {
-	return len(r.Saved)+len(r.Pending)+len(r.Reservations.Held) >= r.Descriptor.QuorumCount
+	return len(r.Saved)+len(r.Pending)+len(r.Reservations.Deferred) >= r.Descriptor.QuorumCount
 }
 
 // RecordContacts commits which members have lost or regained contact. An absent member gets no reservation.
-type RecordContacts struct {
-	Run     protocol.RunID `json:"run"`
-	Present []uint32       `json:"present,omitempty"`
-	Absent  []uint32       `json:"absent,omitempty"`
-}
+type RecordContacts round.RecordContacts
 
 func (c *RecordContacts) applyTo(s *State, log auditor) {
 	run := s.findRun(c.Run)

@@ -5,32 +5,8 @@ import (
 	"slices"
 
 	"sparsemerge/internal/coordinator/round"
-	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
-
-func (r *Run) listBlobs() []digest.Digest {
-	blobs := append(slices.Clone(r.Manifests), r.Specification, r.CoordinateMap)
-	for _, references := range []map[uint32]protocol.BlobReference{r.Retained.Checkpoints, r.Retained.Deltas} {
-		for _, reference := range references {
-			blobs = append(blobs, reference.Digest)
-		}
-	}
-	for _, updates := range r.Retained.Payloads {
-		for _, update := range updates {
-			blobs = append(blobs, update.Update)
-		}
-	}
-	if r.Round != nil {
-		for _, saved := range r.Round.Saved {
-			blobs = append(blobs, saved.Digest)
-		}
-		for _, pending := range r.Round.Pending {
-			blobs = append(blobs, pending.Update.Digest)
-		}
-	}
-	return blobs
-}
 
 // archiveRun drops everything that a finished run does not need to export its result, its last and its best version.
 func (r *Run) archiveRun() {
@@ -54,11 +30,7 @@ func (r *Run) archiveRun() {
 }
 
 // AddCheckpoint replicates a checkpoint, which lets older deltas be dropped.
-type AddCheckpoint struct {
-	Run        protocol.RunID         `json:"run"`
-	Version    uint32                 `json:"version"`
-	Checkpoint protocol.BlobReference `json:"checkpoint"`
-}
+type AddCheckpoint round.AddCheckpoint
 
 func (c *AddCheckpoint) applyTo(s *State, _ auditor) {
 	if run := s.findRun(c.Run); run != nil {

@@ -42,7 +42,7 @@ func (c *Save) applyTo(s *State, _ auditor) {
 	run.changeParticipant(c.Member, func(participant *Participant) { participant.Statistics = statistics })
 	hasSlot := !isNearlyEmpty || round.Reservations.Awaited[c.Member]
 	delete(round.Reservations.Awaited, c.Member)
-	delete(round.Reservations.Held, c.Member)
+	delete(round.Reservations.Deferred, c.Member)
 	if missingCount > 0 {
 		if round.Pending == nil {
 			round.Pending = map[uint32]PendingUpdate{}

@@ -82,7 +82,7 @@ func (s *State) removeFromOpenRound(run *Run, member uint32) {
 	}
 	if !round.hasStoredUpdate(member) && presentCount >= round.Descriptor.QuorumCount {
 		run.releaseReservation(member)
-		delete(round.Reservations.Held, member)
+		delete(round.Reservations.Deferred, member)
 		if s.HasFormat(PolicyFormatVersion) {
 			round.RemovedWeight += uint64(round.Roster[member])
 		}

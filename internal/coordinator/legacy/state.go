@@ -6,7 +6,6 @@ package legacy
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -44,7 +43,7 @@ func NewState() *State {
 	}
 }
 
-// ParseState decodes a state that Encode returned.
+// ParseState decodes a state that TakeSnapshot returned.
 func ParseState(content []byte) (*State, error) {
 	state := NewState()
 	state.FormatVersion = 0
@@ -63,24 +62,17 @@ func ParseState(content []byte) (*State, error) {
 	return state, nil
 }
 
-// EncodeSnapshot returns the snapshot of the state.
-func (s *State) EncodeSnapshot() ([]byte, error) {
-	return json.Marshal(s)
-}
-
-// ListBlobs returns the digest of every blob that the state refers to, without duplicates.
-func (s *State) ListBlobs() []digest.Digest {
-	blobs := map[digest.Digest]bool{}
-	for _, archive := range s.Audit.Archives {
-		blobs[archive.Digest] = true
+// TakeSnapshot returns the encoded state, and the blobs that it refers to, which the conversion preserves.
+func (s *State) TakeSnapshot() ([]byte, []digest.Digest, error) {
+	content, err := json.Marshal(s)
+	if err != nil {
+		return nil, nil, err
 	}
-	for _, run := range s.Runs {
-		for _, name := range run.listBlobs() {
-			blobs[name] = true
-		}
+	converted, err := ParseBackup(content)
+	if err != nil {
+		return nil, nil, err
 	}
-	delete(blobs, digest.Digest{}) // An empty round has no delta.
-	return slices.Collect(maps.Keys(blobs))
+	return content, converted.ListBlobs(), nil
 }
 
 // GetLastRun returns the newest run, the only one that can be active, or nil.

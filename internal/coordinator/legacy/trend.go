@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"sparsemerge/internal/coordinator/legacy/regression"
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -119,7 +120,7 @@ func (r *Run) selectTrendResult() uint32 {
 	}
 	if r.Settings.Privacy.IsRequired() {
 		points := r.Losses.ListPoints()
-		current := findCurrentLoss(points)
+		current := round.FindCurrentLoss(points)
 		for _, best := range points {
 			if best.Version == *bestVersion && current.Change <= 0 && current.Change-best.Change <= regression.PublicTextTolerance*best.Loss {
 				return r.GetVersion()
@@ -172,7 +173,7 @@ func (r *Run) convertTrend() regression.Tally {
 	for member, change := range trend.ReferenceChanges {
 		tally.Baselines[member] = regression.Baseline{Change: change, LastChange: change}
 	}
-	current := findCurrentLoss(points)
+	current := round.FindCurrentLoss(points)
 	if current == nil {
 		return tally
 	}

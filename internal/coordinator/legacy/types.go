@@ -6,6 +6,7 @@ import (
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/recipe"
 )
 
 // actionInvalidateKey replaces a member's key by an expired invitation.
@@ -33,10 +34,8 @@ type KeyRecords map[string]KeyRecord
 
 // Recipe is what the recipe knows about a run besides its settings.
 type Recipe struct {
-	Revision       int     `json:"revision,omitzero"`
-	IsCalibrated   bool    `json:"is_calibrated,omitzero"`
-	InitialRMS     float64 `json:"initial_rms"`
-	HasFullModules bool    `json:"has_full_modules,omitempty"`
+	Revision int `json:"revision,omitzero"`
+	recipe.State
 }
 
 // Suspension names a member that screening suspends.

@@ -6,11 +6,7 @@ import (
 )
 
 // Withdraw removes a member, at its own request, from the roster of every later round of a run.
-type Withdraw struct {
-	Run    protocol.RunID `json:"run"`
-	Member uint32         `json:"member"`
-	Reason string         `json:"reason"`
-}
+type Withdraw round.Withdraw
 
 func (c *Withdraw) applyTo(s *State, log auditor) {
 	if run := s.GetLastRun(); run != nil && run.ID == c.Run && !run.Participants[c.Member].IsWithdrawn {

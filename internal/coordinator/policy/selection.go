@@ -16,15 +16,16 @@ func PlanSelection(run *round.Run) *round.RecordSelection {
 		candidates = append(candidates, version)
 	}
 	// A voter asks for the best version once it has reported the last one. It would lack the exact score of a later nominee.
-	if run.Ending == protocol.RunFinished && reports.HasExactScore(lastVersion) {
-		candidates = slices.DeleteFunc(candidates, reports.HasPreviewScore)
+	hasPreviewScore := func(version uint32) bool { return reports.HasScore(version, true) }
+	if run.Ending == protocol.RunFinished && reports.HasScore(lastVersion, false) {
+		candidates = slices.DeleteFunc(candidates, hasPreviewScore)
 	}
 	if version, isSelected := reports.SelectBestVersion(candidates); isSelected {
 		selection.BestVersion, reports.BestVersion = &version, version
 	}
 	if run.Ending != protocol.RunFinished {
 		selection.Pause = reports.FindPause(evaluation.LastPauseVersion)
-	} else if run.HasLastWeights(reports.BestVersion) && !reports.HasPreviewScore(reports.BestVersion) {
+	} else if run.HasLastWeights(reports.BestVersion) && !hasPreviewScore(reports.BestVersion) {
 		selection.Result = &protocol.RunResult{Version: lastVersion, LastVersion: lastVersion}
 	} else if version, isDecided := reports.SelectResult(lastVersion); isDecided {
 		selection.Result = &protocol.RunResult{Version: version, LastVersion: lastVersion}

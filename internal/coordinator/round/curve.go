@@ -57,8 +57,8 @@ func computeCenter(values []float64) float64 {
 	return (values[(len(values)-1)/2] + values[len(values)/2]) / 2
 }
 
-// downsampleCurve removes the points whose neighbors are closest, except that of bestVersion.
-func downsampleCurve(points []protocol.LossPoint, bestVersion uint32) []protocol.LossPoint {
+// DownsampleCurve removes the points whose neighbors are closest, except that of bestVersion.
+func DownsampleCurve(points []protocol.LossPoint, bestVersion uint32) []protocol.LossPoint {
 	for len(points) > maximumPointCount {
 		removedIndex, smallestGap := 0, math.MaxInt
 		for index := 1; index < len(points)-1; index++ {
@@ -75,8 +75,8 @@ func downsampleCurve(points []protocol.LossPoint, bestVersion uint32) []protocol
 	return points
 }
 
-// findCurrentLoss returns the newest representative point, because only the fastest members may have evaluated a later one.
-func findCurrentLoss(points []protocol.LossPoint) (current *protocol.LossPoint) {
+// FindCurrentLoss returns the newest representative point, because only the fastest members may have evaluated a later one.
+func FindCurrentLoss(points []protocol.LossPoint) (current *protocol.LossPoint) {
 	for _, point := range points {
 		if current == nil || point.Representative || !current.Representative {
 			current = &point

@@ -103,7 +103,7 @@ func (s *State) advanceEvaluation(run *Run, round *Round) {
 // closeVersions moves the versions below limit to the curve.
 func (r *Run) closeVersions(limit uint32) {
 	e := &r.Evaluation
-	e.Curve, e.FirstOpenVersion = downsampleCurve(r.appendPoints(e.Curve, limit), e.getFallbackVersion()), max(limit, e.FirstOpenVersion)
+	e.Curve, e.FirstOpenVersion = DownsampleCurve(r.appendPoints(e.Curve, limit), e.getFallbackVersion()), max(limit, e.FirstOpenVersion)
 	for _, report := range e.Reports {
 		report.PruneScores(e.FirstOpenVersion, e.StartVersion, e.getFallbackVersion(), e.LastPauseVersion)
 	}

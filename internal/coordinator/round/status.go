@@ -73,7 +73,7 @@ func (s *State) getRunStatus(r *Run, elapsed time.Duration) protocol.RunStatus {
 	}
 	status.TrainedSeconds, status.Progress = r.TrainedTime.Seconds(), r.GetProgress()
 	result := r.GetResult()
-	status.CurrentLoss, status.ResultVersion, status.IsLastUnconfirmed = findCurrentLoss(status.Losses), result.Version, result.IsLastUnconfirmed
+	status.CurrentLoss, status.ResultVersion, status.IsLastUnconfirmed = FindCurrentLoss(status.Losses), result.Version, result.IsLastUnconfirmed
 	status.IsResultUndecided, status.IsResultPublic, status.IsResultPending = result.IsUndecided, result.IsPublic, result.IsUndecided && r.IsResultPending()
 	if best := r.Evaluation.BestVersion; best != nil && !status.Settings.Privacy.IsRequired() { // A short public text cannot rank versions.
 		status.BestVersion = new(*best)

@@ -78,20 +78,10 @@ func (c Comparison) castResultVote(report Report, lastVersion uint32) vote {
 	return c.castVote(report, lastVersion, getResultTolerance)
 }
 
-// HasPreviewScore reports whether a voter has evaluated only the preview of version.
-func (c Comparison) HasPreviewScore(version uint32) bool {
+// HasScore reports whether a voter has evaluated version itself or, with isPreview, only its preview.
+func (c Comparison) HasScore(version uint32, isPreview bool) bool {
 	for _, report := range c.Reports {
-		if report.Scores[version].IsPreview {
-			return true
-		}
-	}
-	return false
-}
-
-// HasExactScore reports whether a voter has evaluated version itself.
-func (c Comparison) HasExactScore(version uint32) bool {
-	for _, report := range c.Reports {
-		if score, isFound := report.Scores[version]; isFound && !score.IsPreview {
+		if score, isFound := report.Scores[version]; isFound && score.IsPreview == isPreview {
 			return true
 		}
 	}
@@ -202,7 +192,7 @@ func (c Comparison) findRegression(referenceVersion uint32, scoreCount int, tole
 	}
 	var versions []uint32
 	var rises []float64
-	damagedCount := 0
+	degradedCount := 0
 	for _, report := range c.Reports {
 		reference, hasReference := report.findReference(referenceVersion)
 		newest := report.listNewestVersions(scoreCount)
@@ -211,7 +201,7 @@ func (c Comparison) findRegression(referenceVersion uint32, scoreCount int, tole
 			version := slices.Max(newest)
 			versions, rises = append(versions, version), append(rises, report.Scores[version].Loss-report.Scores[reference].Loss)
 			if report.Scores[version].Degradation > protocol.DegradationLimit {
-				damagedCount++
+				degradedCount++
 			}
 		}
 	}
@@ -221,5 +211,5 @@ func (c Comparison) findRegression(referenceVersion uint32, scoreCount int, tole
 	}
 	slices.Sort(versions)
 	slices.Sort(rises)
-	return &protocol.LossRegression{Version: versions[index], ReferenceVersion: referenceVersion, Increase: rises[index], IsDegraded: 2*damagedCount > len(c.Reports)}
+	return &protocol.LossRegression{Version: versions[index], ReferenceVersion: referenceVersion, Increase: rises[index], IsDegraded: 2*degradedCount > len(c.Reports)}
 }

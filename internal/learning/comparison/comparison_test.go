@@ -279,7 +279,7 @@ func TestPreviewsNominateTheBestVersionButOnlyVersionsDecideTheResult(t *testing
 		c.BestVersion, _ = c.SelectBestVersion([]uint32{5, 9})
 		for _, version := range []uint32{5, 9} {
 			requireResult(t, -1, c)
-			require.True(t, c.HasPreviewScore(version))
+			require.True(t, c.HasScore(version, true))
 			for member := range uint32(3) {
 				require.False(t, c.HasVoted(member, 9))
 				missing, isMissing := c.FindMissingVersion(member, new(uint32(9)))

@@ -44,16 +44,12 @@ func (v *verifier) compareTerms() (int, error) {
 
 // verifyScales checks the scale of each version that has a quorum and a delta in the evidence, and returns their number.
 func (v *verifier) verifyScales(ctx context.Context) (roundCount int, _ error) {
-	partitioning, err := codec.NewPartitioning(v.parameterCount)
-	if err != nil {
-		return 0, err
-	}
 	for _, manifest := range v.listManifests(v.BaseVersion + 1) {
 		quorum := manifest.Quorum
 		if !manifest.HasDelta() || quorum == (protocol.Quorum{}) {
 			continue
 		}
-		norm, err := v.computeDeltaNorm(ctx, partitioning, manifest)
+		norm, err := v.computeDeltaNorm(ctx, manifest)
 		if err != nil {
 			return 0, fmt.Errorf("round %d: %w", manifest.Version, err)
 		}
@@ -100,7 +96,7 @@ func checkExcerptScale(manifest protocol.Manifest, sumNorm float64) error {
 	return nil
 }
 
-func (v *verifier) computeDeltaNorm(ctx context.Context, partitioning *codec.Partitioning, manifest protocol.Manifest) (float64, error) {
+func (v *verifier) computeDeltaNorm(ctx context.Context, manifest protocol.Manifest) (float64, error) {
 	delta, err := v.OpenDelta(ctx, manifest)
 	if err != nil {
 		return 0, err
@@ -108,7 +104,7 @@ func (v *verifier) computeDeltaNorm(ctx context.Context, partitioning *codec.Par
 	defer delta.Close()
 	var mutex sync.Mutex
 	var squaredNorm float64
-	err = codec.ReadDelta(partitioning, delta, func(_ int, sums []int32) {
+	err = codec.ReadDelta(v.partitioning, delta, func(_ int, sums []int32) {
 		var blockTotal float64
 		for _, sum := range sums {
 			blockTotal += float64(sum) * float64(sum)

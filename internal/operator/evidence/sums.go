@@ -16,19 +16,15 @@ func (v *verifier) verifySums(ctx context.Context, manifests []protocol.Manifest
 	if len(manifests) == 0 {
 		return nil
 	}
-	partitioning, err := codec.NewPartitioning(v.parameterCount)
-	if err != nil {
-		return err
-	}
-	sums := make([]int32, v.parameterCount)
+	sums := make([]int32, v.partitioning.GetParameterCount())
 	for _, manifest := range manifests {
 		if len(manifest.Updates) == 0 {
 			continue
 		}
-		if err := v.computeSums(ctx, partitioning, manifest, sums); err != nil {
+		if err := v.computeSums(ctx, manifest, sums); err != nil {
 			return fmt.Errorf("round %d: %w", manifest.Version, err)
 		}
-		if err := v.compareDelta(ctx, partitioning, manifest, sums); err != nil {
+		if err := v.compareDelta(ctx, manifest, sums); err != nil {
 			return fmt.Errorf("round %d: %w", manifest.Version, err)
 		}
 	}
@@ -36,11 +32,11 @@ func (v *verifier) verifySums(ctx context.Context, manifests []protocol.Manifest
 }
 
 // computeSums overwrites sums with the sum of the manifest's updates. It adds one partition at a time, in cache.
-func (v *verifier) computeSums(ctx context.Context, partitioning *codec.Partitioning, manifest protocol.Manifest, sums []int32) error {
+func (v *verifier) computeSums(ctx context.Context, manifest protocol.Manifest, sums []int32) error {
 	updates := make([]*codec.Update, len(manifest.Updates))
 	err := parallel.RunTasks(len(updates), func(_ *struct{}, index int) (err error) {
 		saved := manifest.Updates[index]
-		if updates[index], err = v.readUpdate(partitioning, manifest, saved); err != nil {
+		if updates[index], err = v.readUpdate(manifest, saved); err != nil {
 			return fmt.Errorf("update of member %d: %w", saved.Member, err)
 		}
 		return ctx.Err()
@@ -48,20 +44,20 @@ func (v *verifier) computeSums(ctx context.Context, partitioning *codec.Partitio
 	if err != nil {
 		return err
 	}
-	return parallel.RunTasks(partitioning.GetPartitionCount(), func(decoder *codec.SegmentDecoder, partition int) error {
-		local := make([]int32, partitioning.GetPartitionLength(partition))
+	return parallel.RunTasks(v.partitioning.GetPartitionCount(), func(decoder *codec.SegmentDecoder, partition int) error {
+		local := make([]int32, v.partitioning.GetPartitionLength(partition))
 		for _, update := range updates {
 			if _, err := decoder.AddSegment(local, update, partition); err != nil {
 				return err
 			}
 		}
-		partitioning.ScatterPartition(partition, sums, local)
+		v.partitioning.ScatterPartition(partition, sums, local)
 		return nil
 	})
 }
 
 // readUpdate repeats the admission checks of a saved update.
-func (v *verifier) readUpdate(partitioning *codec.Partitioning, manifest protocol.Manifest, saved protocol.SavedUpdate) (*codec.Update, error) {
+func (v *verifier) readUpdate(manifest protocol.Manifest, saved protocol.SavedUpdate) (*codec.Update, error) {
 	content, err := readVerifiedFile(v.getUpdatePath(saved.Update), saved.Update)
 	if err != nil {
 		return nil, err
@@ -74,20 +70,20 @@ func (v *verifier) readUpdate(partitioning *codec.Partitioning, manifest protoco
 		return nil, fmt.Errorf("it was signed for run %s, round %d, member %d and weight %d, but is merged with weight %d",
 			header.Run, header.Round, header.Member, header.Weight, saved.Weight)
 	}
-	if _, err := protocol.CheckBounds(partitioning, manifest.Plan, saved.Weight, payload); err != nil {
+	if _, err := protocol.CheckBounds(v.partitioning, manifest.Plan, saved.Weight, payload); err != nil {
 		return nil, err
 	}
-	return codec.ParseUpdate(partitioning, payload)
+	return codec.ParseUpdate(v.partitioning, payload)
 }
 
-func (v *verifier) compareDelta(ctx context.Context, partitioning *codec.Partitioning, manifest protocol.Manifest, sums []int32) error {
+func (v *verifier) compareDelta(ctx context.Context, manifest protocol.Manifest, sums []int32) error {
 	delta, err := v.OpenDelta(ctx, manifest)
 	if err != nil {
 		return err
 	}
 	defer delta.Close()
 	var differs atomic.Bool
-	err = codec.ReadDelta(partitioning, delta, func(start int, block []int32) {
+	err = codec.ReadDelta(v.partitioning, delta, func(start int, block []int32) {
 		if !slices.Equal(block, sums[start:start+len(block)]) {
 			differs.Store(true)
 		}

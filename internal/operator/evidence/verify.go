@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 
+	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
@@ -46,8 +47,8 @@ type Summary struct {
 type verifier struct {
 	layout
 	Index
-	keys           protocol.KeyChain
-	parameterCount int
+	keys         protocol.KeyChain
+	partitioning *codec.Partitioning
 	// neededVersions and trackedPrefixes select what chain retains: the versions and updates of receipts and terms, and
 	// the updates whose prefix occurs twice.
 	neededVersions  map[uint32]bool
@@ -218,8 +219,7 @@ func (v *verifier) readSpecification() error {
 	if err := json.Unmarshal(content, &specification); err != nil {
 		return fmt.Errorf("decode %s: %w", specificationFile, err)
 	}
-	v.parameterCount = specification.ParameterCount
-	if specification.HasCoordinateMap() {
+	if v.partitioning, err = codec.NewPartitioning(specification.ParameterCount); err == nil && specification.HasCoordinateMap() {
 		_, err = readVerifiedFile(v.getPath(coordinateMapFile), specification.CoordinateMap.Digest)
 	}
 	return err

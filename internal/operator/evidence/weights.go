@@ -18,7 +18,7 @@ import (
 // verifyWeights recomputes every version from the checkpoint on, with the directory as the source, and returns the number
 // of their previews, which it recomputes too.
 func (v *verifier) verifyWeights(ctx context.Context) (previewCount int, _ error) {
-	version, err := model.NewModel(v.Run, v.parameterCount)
+	version, err := model.NewModel(v.Run, v.partitioning.GetParameterCount())
 	if err != nil {
 		return 0, err
 	}
@@ -42,11 +42,11 @@ func (v *verifier) verifyPreview(ctx context.Context, version *model.Model, mani
 	if manifest.Version > v.BaseVersion {
 		expected := v.manifests[manifest.Version-1].Preview.Grids
 		if manifest.HasDelta() {
-			norm, err := v.computeDeltaNorm(ctx, version.Partitioning, manifest)
+			norm, err := v.computeDeltaNorm(ctx, manifest)
 			if err != nil {
 				return err
 			}
-			expected = recipe.ChoosePreviewGrids(manifest.Plan, expected, float64(manifest.GetFactor())*norm, v.parameterCount)
+			expected = recipe.ChoosePreviewGrids(manifest.Plan, expected, float64(manifest.GetFactor())*norm, v.partitioning.GetParameterCount())
 		}
 		if !slices.Equal(preview.Grids, expected) {
 			return fmt.Errorf("it has the grids %g, but its plan, its delta and the previous grids give %g", preview.Grids, expected)

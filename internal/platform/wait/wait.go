@@ -34,6 +34,18 @@ func (b *Broadcaster) GetChannel() <-chan struct{} {
 	return b.channel
 }
 
+// WaitUntil evaluates condition now and after each change. It returns false if ctx ends first.
+func (b *Broadcaster) WaitUntil(ctx context.Context, condition func() bool) bool {
+	for changed := b.GetChannel(); !condition(); changed = b.GetChannel() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
 // NotifySubscribers wakes the current subscribers.
 func (b *Broadcaster) NotifySubscribers() {
 	b.mutex.Lock()

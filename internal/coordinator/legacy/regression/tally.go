@@ -211,13 +211,13 @@ func (t Tally) reviewProvisionalVotes(cast votes, provisionalVoters []uint32) {
 	isRejected := 2*established.countMatches(vote.isWorse) > establishedCount
 	isHealthy := 4*established.countMatches(vote.isAccepted) > 3*establishedCount
 	for _, member := range provisionalVoters {
-		suspect := cast[member]
+		provisional := cast[member]
 		if isRejected {
-			suspect.rise, suspect.deficit = getChange(suspect.report), 0
+			provisional.rise, provisional.deficit = getChange(provisional.report), 0
 		} else if !isHealthy {
-			suspect.deficit = suspect.getEarlierChange()
+			provisional.deficit = provisional.getEarlierChange()
 		}
-		cast[member] = suspect
+		cast[member] = provisional
 	}
 }
 
