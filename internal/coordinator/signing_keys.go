@@ -121,7 +121,7 @@ func (k *keyring) handleSigningKeyRequest(call *apiCall) (any, error) {
 	return nil, protocol.NewRefusal(protocol.CodeForbidden, "%s is not one of the cluster's coordinators", call.peer.Name)
 }
 
-func (k *keyring) handleStoreSigningKey(call *apiCall, received protocol.SigningKeySeed) (any, error) {
+func (k *keyring) handleStoreSigningKey(_ *apiCall, received protocol.SigningKeySeed) (any, error) {
 	if len(received.Seed) != ed25519.SeedSize {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "seed has %d bytes, expected %d", len(received.Seed), ed25519.SeedSize)
 	}

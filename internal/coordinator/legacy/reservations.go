@@ -76,7 +76,7 @@ type RecordDeferral struct {
 	Member uint32         `json:"member"`
 }
 
-func (c *RecordDeferral) applyTo(s *State, log auditor) {
+func (c *RecordDeferral) applyTo(s *State, _ auditor) {
 	_, round := s.findRound(c.Run, c.Round)
 	if round == nil || round.Closed || round.CountReservedSlots() == 0 || round.HasQuorumArrived() {
 		return
@@ -101,7 +101,7 @@ func (r *Round) HasQuorumArrived() bool {
 // RecordContacts commits which members have lost or regained contact. An absent member gets no reservation.
 type RecordContacts round.RecordContacts
 
-func (c *RecordContacts) applyTo(s *State, log auditor) {
+func (c *RecordContacts) applyTo(s *State, _ auditor) {
 	run := s.findRun(c.Run)
 	if run == nil || run.Ending != "" {
 		return

@@ -37,11 +37,11 @@ type Round struct {
 	Pending map[uint32]PendingUpdate `json:"pending,omitempty"`
 }
 
-// These types have the same form in round.FormatVersion.
-type (
-	SavedUpdate   = round.SavedUpdate
-	PendingUpdate = round.PendingUpdate
-)
+// SavedUpdate has the same form in round.FormatVersion.
+type SavedUpdate = round.SavedUpdate
+
+// PendingUpdate has the same form in round.FormatVersion.
+type PendingUpdate = round.PendingUpdate
 
 func (r *Round) hasStoredUpdate(member uint32) bool {
 	_, isSaved := r.Saved[member]

@@ -17,7 +17,7 @@ type Tick struct {
 	IsIdle bool `json:"is_idle,omitzero"`
 }
 
-func (c *Tick) applyTo(s *State, log auditor) {
+func (c *Tick) applyTo(s *State, _ auditor) {
 	run, round := s.findRound(c.Run, c.Round)
 	if round == nil || round.Closed || c.Elapsed <= round.Elapsed {
 		return
