@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -159,7 +160,8 @@ func checkRestrictions(directory string, key ed25519.PrivateKey, clusterMark *pr
 	if missing := current.listMissingMarks(clusterMark); missing != nil {
 		current.adoptMarks(missing) // The agent does the same when it declares the loss. This copy is not stored.
 	}
-	if err := readPrivacyStatus(directory, current).checkCompleteness(); err != nil {
+	privacy := readPrivacyStatus(directory, current)
+	if err := cmp.Or(privacy.verifyChecksum(), privacy.checkCompleteness()); err != nil {
 		findings = append(findings, Finding{Check: "privacy", Severity: SeverityFailure, Detail: err.Error()})
 	}
 	found, err := compareRestrictions(directory, current, key)

@@ -3,6 +3,7 @@ package member_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,4 +70,19 @@ func TestCheckComparesARestoredDirectoryWithTheMarkOfTheCluster(t *testing.T) {
 	m.writeMemberFile("exclusions.txt", "privileged\n")
 	require.Equal(t, []string{"privacy"}, m.listFailedChecks())
 	require.NoFileExists(t, filepath.Join(m.directory, "state.db"))
+}
+
+func TestCheckVerifiesTheLedgerOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	m := startCluster(t).joinMember("firm", "")
+	for _, release := range []string{"0.2.0", "0.4.0", "0.5.0"} {
+		content, err := os.ReadFile("../../python/tests/testdata/privacy-ledger-" + release + ".json")
+		require.NoError(t, err)
+		m.writeMemberFile("privacy-ledger.json", string(content))
+		require.Empty(t, m.listFailedChecks(), release)
+		for _, original := range []string{`"step_count": `, `"check`} {
+			m.writeMemberFile("privacy-ledger.json", strings.Replace(string(content), original, original+"1", 1))
+			require.Equal(t, []string{"privacy"}, m.listFailedChecks(), "%s, %s", release, original)
+		}
+	}
 }

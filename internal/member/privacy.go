@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/digest"
@@ -20,8 +21,8 @@ import (
 const (
 	privacyLedgerFileName      = "privacy-ledger.json"
 	privacyLedgerFormatVersion = 5
-	// The checksum of an earlier version covers Python's notation of the values, so only the trainer verifies it.
-	firstVerifiableLedgerVersion = 5
+	// The checksum of an earlier version covers the fields as Python's json.dumps writes them with sort_keys.
+	firstContentChecksumVersion = 5
 )
 
 // Values of PrivacyStatus.BudgetSource. Format version 1 does not record the source, so its budget applies to every run.
@@ -44,6 +45,7 @@ type PrivacyStatus struct {
 
 	budgetRevision uint64
 	runs           map[string]privacyRunEntry
+	formatVersion  int
 	isDamaged      bool
 }
 
@@ -70,18 +72,40 @@ func readPrivacyStatus(directory string, current *state) *PrivacyStatus {
 	}
 	ledger.IsLost = ledger.IsIncomplete || ledger.Sequence < current.getLedgerSequence() ||
 		(current.Exclusions.HasOwnBudget && ledger.BudgetSource != budgetSourceMember)
-	_, covered, _ := bytes.Cut(content, []byte(","))
-	checksum := digest.ComputeSHA256(bytes.Join(bytes.Fields(covered), nil))
-	ledger.budgetRevision, ledger.isDamaged = ledger.BudgetRevision, ledger.FormatVersion >= firstVerifiableLedgerVersion && ledger.Checksum != checksum.String()
-	ledger.runs = ledger.Runs
+	ledger.isDamaged = ledger.Checksum != digest.ComputeSHA256(selectChecksummedContent(content, ledger.FormatVersion)).String()
+	ledger.budgetRevision, ledger.runs, ledger.formatVersion = ledger.BudgetRevision, ledger.Runs, ledger.FormatVersion
 	return &ledger.PrivacyStatus
 }
 
+// selectChecksummedContent returns what the checksum of a ledger covers. content is a valid JSON object.
+func selectChecksummedContent(content []byte, formatVersion int) []byte {
+	if formatVersion >= firstContentChecksumVersion {
+		_, covered, _ := bytes.Cut(content, []byte(","))
+		return bytes.Join(bytes.Fields(covered), nil)
+	}
+	var fields map[string]any
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.UseNumber() // Preserves Python's notation of each number.
+	_ = decoder.Decode(&fields)
+	delete(fields, "checksum")
+	sorted, _ := json.Marshal(fields)
+	return []byte(strings.NewReplacer(",", ", ", ":", ": ").Replace(string(sorted))) // No string of a ledger contains a separator.
+}
+
+// verifyChecksum refuses a damaged ledger of any format version. p may be nil.
+func (p *PrivacyStatus) verifyChecksum() error {
+	if p == nil || !p.isDamaged {
+		return nil
+	}
+	return protocol.NewRefusal(protocol.CodeMalformed, "the privacy ledger %s is damaged (its checksum is wrong), so the spent budget is unknown "+
+		"and this member does not train; restore its newest copy", privacyLedgerFileName)
+}
+
 // checkCompleteness refuses a ledger that may lack a release. p may be nil.
+// It leaves the checksum of an earlier format version to the trainer, which verifies it before it converts the ledger.
 func (p *PrivacyStatus) checkCompleteness() error {
-	if p != nil && p.isDamaged {
-		return protocol.NewRefusal(protocol.CodeMalformed, "the privacy ledger %s is damaged (its checksum is wrong), so the spent budget is unknown "+
-			"and this member does not train; restore its newest copy", privacyLedgerFileName)
+	if err := p.verifyChecksum(); err != nil && p.formatVersion >= firstContentChecksumVersion {
+		return err
 	}
 	if p == nil || !p.IsLost {
 		return nil

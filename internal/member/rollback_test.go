@@ -1,6 +1,7 @@
 package member_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -165,7 +166,8 @@ func TestLossIsReportedBeforeTheAgentEntersTheNextRun(t *testing.T) {
 }
 
 func (m *testMember) writePrivacyLedger(sequence int) {
-	content := fmt.Appendf(nil, `{"format_version":1,"sequence":%d}`, sequence)
+	fields := fmt.Sprintf(`"format_version": 1, "sequence": %d`, sequence)
+	content := fmt.Appendf(nil, `{%s, "checksum": "%x"}`, fields, sha256.Sum256([]byte("{"+fields+"}")))
 	require.NoError(m.t, os.WriteFile(filepath.Join(m.directory, "privacy-ledger.json"), content, 0o600))
 }
 
