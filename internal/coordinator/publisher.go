@@ -61,7 +61,7 @@ func readUnpublishedRound(run *round.Run) *unpublishedRound {
 			Previous: descriptor.BaseManifest, Plan: descriptor.Plan, Scale: 1, Updates: run.Round.ListUpdates(),
 		},
 		outcome: recipe.MergeOutcome{
-			Plan: descriptor.Plan, TrainedRoundCount: run.TrainedRoundCount, SavedCount: len(run.Round.Saved),
+			Plan: descriptor.Plan, SavedCount: len(run.Round.Saved),
 			QuorumCount: descriptor.QuorumCount, RosterCount: descriptor.RosterCount,
 		},
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
 	"sparsemerge/internal/learning/sparsify"
 	"sparsemerge/internal/testbed/knownbug"
@@ -95,7 +96,7 @@ func computeLoss(version []float32) float64 {
 
 // The loss stays at 1 if the residual is lost.
 func TestErrorFeedbackLearnsWhatTopKAloneMisses(t *testing.T) {
-	settings := recipe.GetDefaultSettings()
+	settings := protocol.GetDefaultLearningSettings()
 	settings.Density = 0.03
 	require.Less(t, trainQuadratic(t, settings), 0.4, "default decay")
 	settings.Decay, settings.AnnealFraction = 0.85, 0
@@ -107,7 +108,7 @@ func TestErrorFeedbackLearnsWhatTopKAloneMisses(t *testing.T) {
 }
 
 func TestErrorFeedbackWithoutDecayLearnsDuringAnnealing(t *testing.T) {
-	settings := recipe.GetDefaultSettings()
+	settings := protocol.GetDefaultLearningSettings()
 	settings.Density, settings.Decay = 0.03, 1
 	var err error
 	if loss := trainQuadratic(t, settings); loss >= 0.2 {
@@ -119,7 +120,7 @@ func TestErrorFeedbackWithoutDecayLearnsDuringAnnealing(t *testing.T) {
 func TestDefaultDecaySendsAPersistentEntryThatIsNeverTheLargest(t *testing.T) {
 	partitioning, err := codec.NewPartitioning(2)
 	require.NoError(t, err)
-	for decay, isSent := range map[float64]bool{recipe.GetDefaultSettings().Decay: true, 0: false} {
+	for decay, isSent := range map[float64]bool{protocol.GetDefaultLearningSettings().Decay: true, 0: false} {
 		plan := recipe.Plan{Step: 1, NormBound: 100, EntryBound: 100, Gain: 1, Anneal: 1, Decay: decay, EntryLimit: 1, ByteLimit: 2048}
 		var sentIndices []uint32
 		residual := make([]float32, 2)

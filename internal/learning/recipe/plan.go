@@ -44,9 +44,6 @@ const (
 	minimumReportingDivisor = 4
 )
 
-// GetDefaultSettings returns the settings of a run that the operator does not adjust.
-func GetDefaultSettings() Settings { return protocol.GetDefaultLearningSettings() }
-
 // Statistics are a roster member's weight and its latest signed statistics.
 type Statistics struct {
 	Weight   uint32

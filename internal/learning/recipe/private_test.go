@@ -1,6 +1,10 @@
 package recipe
 
-import "testing"
+import (
+	"testing"
+
+	"sparsemerge/internal/format/protocol"
+)
 
 func TestPrivateRunLowersOnlyDerivedStepSizes(t *testing.T) {
 	state := State{IsCalibrated: true}
@@ -9,7 +13,7 @@ func TestPrivateRunLowersOnlyDerivedStepSizes(t *testing.T) {
 			ParameterCount: 40_000_000, TrainedRoundCount: maximumWarmupRoundCount, TotalRoundCount: 60, Members: make([]Statistics, memberCount), IsPrivate: isPrivate,
 		})
 	}
-	settings := GetDefaultSettings()
+	settings := protocol.GetDefaultLearningSettings()
 	for _, memberCount := range []int{4, 50, 400} {
 		private, ordinary := planRound(settings, memberCount, true), planRound(settings, memberCount, false)
 		if private.Gain < 1 || private.Gain > ordinary.Gain || private.Decay >= ordinary.Decay {

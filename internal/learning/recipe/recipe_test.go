@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/protocol"
 )
 
 func createInput(memberCount int, magnitude float64) RoundInput {
@@ -18,10 +19,10 @@ func createInput(memberCount int, magnitude float64) RoundInput {
 var calibrated = CreateState(nil, nil, true)
 
 func TestUploadLimits(t *testing.T) {
-	plan := PlanRound(GetDefaultSettings(), State{}, createInput(400, 0))
+	plan := PlanRound(protocol.GetDefaultLearningSettings(), State{}, createInput(400, 0))
 	require.Equal(t, 1_600_000, plan.ByteLimit)
 	require.InDelta(t, 7.2, float64(8*plan.ByteLimit)/float64(plan.EntryLimit), 0.1, "bits per entry")
-	settings := GetDefaultSettings()
+	settings := protocol.GetDefaultLearningSettings()
 	settings.Density = 0.01
 	require.Equal(t, 400_000, PlanRound(settings, State{}, createInput(400, 0)).EntryLimit)
 }
@@ -31,22 +32,22 @@ func TestEveryPartitionIsAdmittedOncePerPeriod(t *testing.T) {
 		input, counts := createInput(memberCount, 0), make([]int, 306)
 		for input.TrainedRoundCount = range period {
 			for partition := range counts {
-				if PlanRound(GetDefaultSettings(), calibrated, input).AdmitsPartition(partition) {
+				if PlanRound(protocol.GetDefaultLearningSettings(), calibrated, input).AdmitsPartition(partition) {
 					counts[partition]++
 				}
 			}
 		}
 		require.Equal(t, []int{1}, slices.Compact(counts))
 	}
-	require.Zero(t, PlanRound(GetDefaultSettings(), State{}, createInput(400, 0)).PartitionPeriod,
+	require.Zero(t, PlanRound(protocol.GetDefaultLearningSettings(), State{}, createInput(400, 0)).PartitionPeriod,
 		"a run without a map uses all partitions")
-	settings := GetDefaultSettings()
+	settings := protocol.GetDefaultLearningSettings()
 	settings.Compression = 4
 	require.Zero(t, PlanRound(settings, calibrated, createInput(400, 0)).PartitionPeriod, "a dense update needs all partitions")
 }
 
 func TestAnnealingShrinksThePlannedChangeOrElseTheGain(t *testing.T) {
-	settings, input := GetDefaultSettings(), createInput(20, 0.1)
+	settings, input := protocol.GetDefaultLearningSettings(), createInput(20, 0.1)
 	settings.AnnealFraction = 0.6
 	constant := settings
 	constant.AnnealFraction = 0
@@ -68,29 +69,29 @@ func TestStepAndBoundsFollowOneRoundOfStatistics(t *testing.T) {
 	for _, magnitude := range []float64{1e-7, 10} {
 		input := createInput(400, 0)
 		copy(input.Members, createInput(240, magnitude).Members)
-		plan := PlanRound(GetDefaultSettings(), State{}, input)
-		require.InEpsilon(t, GetDefaultSettings().StepRatio*1000*magnitude, plan.Step, 1e-9)
+		plan := PlanRound(protocol.GetDefaultLearningSettings(), State{}, input)
+		require.InEpsilon(t, protocol.GetDefaultLearningSettings().StepRatio*1000*magnitude, plan.Step, 1e-9)
 		require.InEpsilon(t, 4*magnitude, plan.EntryBound, 1e-9)
 		require.InEpsilon(t, 1.5*700*magnitude, plan.NormBound, 1e-9)
 	}
 }
 
 func TestMinorityWithFalseStatisticsDoesNotMoveThePlan(t *testing.T) {
-	expected := PlanRound(GetDefaultSettings(), State{}, createInput(100, 0.1))
+	expected := PlanRound(protocol.GetDefaultLearningSettings(), State{}, createInput(100, 0.1))
 	for _, falseValue := range []float64{0, math.SmallestNonzeroFloat32, math.MaxFloat32} {
 		input := createInput(100, 0.1)
 		for index := range 40 {
 			input.Members[index].Magnitude, input.Members[index].Norm = falseValue, falseValue
 		}
-		require.Equal(t, expected, PlanRound(GetDefaultSettings(), State{}, input))
+		require.Equal(t, expected, PlanRound(protocol.GetDefaultLearningSettings(), State{}, input))
 	}
 }
 
 func TestFewReportsDoNotSetTheBounds(t *testing.T) {
 	input := createInput(100, 0)
-	expected := PlanRound(GetDefaultSettings(), State{}, input)
+	expected := PlanRound(protocol.GetDefaultLearningSettings(), State{}, input)
 	input.Members[0] = Statistics{Weight: 1000, Reported: true, Magnitude: 1e30, Norm: 1e30}
-	require.Equal(t, expected, PlanRound(GetDefaultSettings(), State{}, input))
+	require.Equal(t, expected, PlanRound(protocol.GetDefaultLearningSettings(), State{}, input))
 }
 
 func TestLevelLimitsAdmitLightMembersAndCannotOverflow(t *testing.T) {
@@ -128,14 +129,14 @@ func TestScale(t *testing.T) {
 }
 
 func TestValidateNamesTheSetting(t *testing.T) {
-	require.NoError(t, GetDefaultSettings().ValidateFields())
+	require.NoError(t, protocol.GetDefaultLearningSettings().ValidateFields())
 	for name, modify := range map[string]func(*Settings){
 		"decay is 1.5":           func(s *Settings) { s.Decay = 1.5 },
 		"gain is NaN":            func(s *Settings) { s.Gain = math.NaN() },
 		"step_ratio is 0":        func(s *Settings) { s.StepRatio = 0 },
 		"maximum_magnitude is 1": func(s *Settings) { s.MinimumMagnitude, s.MaximumMagnitude = 2, 1 },
 	} {
-		settings := GetDefaultSettings()
+		settings := protocol.GetDefaultLearningSettings()
 		modify(&settings)
 		require.ErrorContains(t, settings.ValidateFields(), name)
 	}

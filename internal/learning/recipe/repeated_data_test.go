@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
 	"sparsemerge/internal/learning/sparsify"
 )
@@ -18,7 +19,7 @@ func runWithDataWeights(t *testing.T, dataWeights []float32) (plan recipe.Plan, 
 	random := rand.New(rand.NewPCG(1, 2))
 	partitioning, err := codec.NewPartitioning(parameterCount)
 	require.NoError(t, err)
-	settings, delta := recipe.GetDefaultSettings(), make([]float32, parameterCount)
+	settings, delta := protocol.GetDefaultLearningSettings(), make([]float32, parameterCount)
 	settings.AnnealFraction, settings.PartitionPeriod = 0, 4
 	state := recipe.CreateState(delta, nil, true)
 	input := recipe.RoundInput{ParameterCount: parameterCount, TotalRoundCount: 100, Members: make([]recipe.Statistics, len(dataWeights))}

@@ -2,10 +2,10 @@ package recipe
 
 // MergeOutcome describes a closed round after its merge.
 type MergeOutcome struct {
-	Plan                                       Plan
-	TrainedRoundCount, SavedCount, QuorumCount int
-	SavedWeight, RosterWeight                  uint64
-	RosterCount                                int
+	Plan                      Plan
+	SavedCount, QuorumCount   int
+	SavedWeight, RosterWeight uint64
+	RosterCount               int
 	// SumNorm is the L2 norm of the integer sums.
 	SumNorm float64
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/recipe"
 	"sparsemerge/internal/learning/sparsify"
 )
@@ -26,7 +27,7 @@ func trainSlowCohort(t *testing.T, isDense bool) float64 {
 	residuals := slices.Collect(slices.Chunk(make([]float32, count*length), length))
 	for ; input.TrainedRoundCount < input.TotalRoundCount; input.TrainedRoundCount++ {
 		input.Progress = float64(input.TrainedRoundCount) / float64(input.TotalRoundCount)
-		plan := recipe.PlanRound(recipe.GetDefaultSettings(), state, input)
+		plan := recipe.PlanRound(protocol.GetDefaultLearningSettings(), state, input)
 		require.Equal(t, 4, plan.PartitionPeriod)
 		sum, savedCount := make([]float32, length), float32(0)
 		for member, residual := range residuals {

@@ -6,11 +6,13 @@ import (
 	"slices"
 	"testing"
 
+	"sparsemerge/internal/format/protocol"
+
 	"github.com/stretchr/testify/require"
 )
 
 func TestExplicitStepSizesAreNotSteered(t *testing.T) {
-	settings, input := GetDefaultSettings(), createInput(100, 0.1)
+	settings, input := protocol.GetDefaultLearningSettings(), createInput(100, 0.1)
 	plan := PlanRound(settings, calibrated, input)
 	require.Positive(t, plan.LocalDivergence*plan.RoundChange)
 	settings.Gain, settings.LearningRate = 2, 1e-4
@@ -20,9 +22,9 @@ func TestExplicitStepSizesAreNotSteered(t *testing.T) {
 
 func TestTheWarmupMovesStepSizeFromTheMembersToTheGain(t *testing.T) {
 	input := createInput(gainMemberCount, 0.1)
-	first := PlanRound(GetDefaultSettings(), calibrated, input)
+	first := PlanRound(protocol.GetDefaultLearningSettings(), calibrated, input)
 	input.TrainedRoundCount = maximumWarmupRoundCount
-	later := PlanRound(GetDefaultSettings(), calibrated, input)
+	later := PlanRound(protocol.GetDefaultLearningSettings(), calibrated, input)
 	require.InEpsilon(t, initialGain/fullGain, first.Gain/later.Gain, 1e-9)
 	require.InEpsilon(t, first.Gain*first.RoundChange, later.Gain*later.RoundChange, 1e-9)
 }
@@ -31,14 +33,14 @@ func TestTheChangeGrowsWithTheMembersAndFallsWithTheRounds(t *testing.T) {
 	planChange := func(memberCount, roundCount int) float64 {
 		input := createInput(memberCount, 0.1)
 		input.TotalRoundCount = roundCount
-		return PlanRound(GetDefaultSettings(), calibrated, input).RoundChange
+		return PlanRound(protocol.GetDefaultLearningSettings(), calibrated, input).RoundChange
 	}
 	require.Greater(t, planChange(400, 100), 1.2*planChange(100, 100))
 	require.Less(t, planChange(100, 1000), planChange(100, 100)/1.2)
 }
 
 func TestAnnealingDiscardsResidualOnlyIfTheDecayIsBelow1(t *testing.T) {
-	settings, input := GetDefaultSettings(), createInput(100, 0.1)
+	settings, input := protocol.GetDefaultLearningSettings(), createInput(100, 0.1)
 	input.TrainedRoundCount, input.Progress = 54, 0.9
 	require.Less(t, PlanRound(settings, calibrated, input).Decay, 0.8)
 	settings.Decay = 1
@@ -48,7 +50,7 @@ func TestAnnealingDiscardsResidualOnlyIfTheDecayIsBelow1(t *testing.T) {
 func TestStepSizesIgnoreTheValuesOfVersion0(t *testing.T) {
 	lora := map[string][]int{"q.lora_A.weight": {8, 768}, "q.lora_B.weight": {768, 8}}
 	for _, isCalibrated := range []bool{false, true} {
-		expected := PlanRound(GetDefaultSettings(), CreateState([]float32{0.02, 0}, lora, isCalibrated), createInput(20, 0))
+		expected := PlanRound(protocol.GetDefaultLearningSettings(), CreateState([]float32{0.02, 0}, lora, isCalibrated), createInput(20, 0))
 		for name, extraShapes := range map[string]map[string][]int{
 			"continued run":  {},
 			"DoRA":           {"q.lora_magnitude_vector": {768}},
@@ -56,7 +58,7 @@ func TestStepSizesIgnoreTheValuesOfVersion0(t *testing.T) {
 		} {
 			maps.Copy(extraShapes, lora)
 			state := CreateState(slices.Repeat([]float32{3}, 10), extraShapes, isCalibrated)
-			require.Equal(t, expected, PlanRound(GetDefaultSettings(), state, createInput(20, 0)), name)
+			require.Equal(t, expected, PlanRound(protocol.GetDefaultLearningSettings(), state, createInput(20, 0)), name)
 		}
 	}
 	require.InEpsilon(t, 1/math.Sqrt(6*768), CreateState(nil, lora, false).InitialRMS, 1e-12)
@@ -65,15 +67,15 @@ func TestStepSizesIgnoreTheValuesOfVersion0(t *testing.T) {
 func TestAShortRunReachesTheFullGainAndBoundsItsNoiseTokens(t *testing.T) {
 	input := createInput(12, 0.1)
 	input.ParameterCount, input.TrainedRoundCount, input.TotalRoundCount = 40_000_000, 100, 1000
-	expectedGain := PlanRound(GetDefaultSettings(), calibrated, input).Gain
+	expectedGain := PlanRound(protocol.GetDefaultLearningSettings(), calibrated, input).Gain
 	input.TrainedRoundCount, input.TotalRoundCount = 10, 40
-	plan := PlanRound(GetDefaultSettings(), calibrated, input)
+	plan := PlanRound(protocol.GetDefaultLearningSettings(), calibrated, input)
 	require.InEpsilon(t, expectedGain, plan.Gain, 1e-9)
 	require.InDelta(t, maximumNoiseTokens, plan.NoiseTokens, 0)
 }
 
 func TestAnnealingOverLessThanARoundDoesNotRaiseTheStep(t *testing.T) {
-	settings, input := GetDefaultSettings(), createInput(12, 0.1)
+	settings, input := protocol.GetDefaultLearningSettings(), createInput(12, 0.1)
 	settings.AnnealFraction, input.Progress, input.TotalRoundCount = 0.01, 0.995, 10
 	require.InDelta(t, 1, computeAnnealing(settings, input), 0)
 }

@@ -21,12 +21,12 @@ func planGaussianRound(t *testing.T) ([]float32, recipe.Plan) {
 	residual := generateValues(1_000_000, func(int) float64 { return random.NormFloat64() })
 	input := recipe.RoundInput{ParameterCount: len(residual), Members: slices.Repeat([]recipe.Statistics{{Weight: medianWeight}}, 20)}
 	state := recipe.CreateState(residual, nil, false)
-	update, err := BuildUpdate(newPartitioning(t, len(residual)), residual, recipe.PlanRound(recipe.GetDefaultSettings(), state, input), medianWeight, random)
+	update, err := BuildUpdate(newPartitioning(t, len(residual)), residual, recipe.PlanRound(protocol.GetDefaultLearningSettings(), state, input), medianWeight, random)
 	require.NoError(t, err)
 	input.Members = slices.Repeat([]recipe.Statistics{
 		{Weight: medianWeight, Reported: true, Magnitude: float64(update.Magnitude), Norm: float64(update.Norm)},
 	}, 20)
-	return residual, recipe.PlanRound(recipe.GetDefaultSettings(), state, input)
+	return residual, recipe.PlanRound(protocol.GetDefaultLearningSettings(), state, input)
 }
 
 // Admission: the published bound is the enforced one.

@@ -16,7 +16,7 @@ import (
 // generateRound returns the sums of the updates of 60% of a roster, each of which has passed admission.
 func generateRound(t *testing.T, partitioning *codec.Partitioning, config Config, round uint32) (sums []int32, entryCounts []int) {
 	t.Helper()
-	settings := recipe.GetDefaultSettings()
+	settings := protocol.GetDefaultLearningSettings()
 	memberCount, model, weightCap := config.MemberCount, config.getUpdateModel(), computeContractCount(config.MemberCount/2, config.MemberCount)
 	// The settings of the real training to which the models are calibrated.
 	if config.HasCoordinateMap {
