@@ -10,7 +10,8 @@ in 78 places. Replacing the result's tally or the suspensions would have added a
 | Require a snapshot at the end of the log before the upgrade | A crashed coordinator's directory would not open |
 | **A frozen copy of the rules, and one conversion at the first command of format 6** | Chosen |
 
-**Cost.** Package `legacy` has about 4,000 lines, most of which began as a copy. The stored logs of all five releases replay through it to the
+**Cost.** Package `legacy` has about 3,700 lines, most of which began as a copy. It computes only the state, not the commands' results, and calls package `round`
+for the audit log and the retention, which format 6 has not changed: a change to those must first copy them ([source size](source-size.md)). The stored logs of all five releases replay through it to the
 digests that those releases recorded. An upgraded coordinator serves nobody while another runs an earlier release, so rounds pause for the
 restarts of an upgrade.
 

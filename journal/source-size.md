@@ -1,5 +1,44 @@
 # The size of the source
 
+## Go in 0.6.0
+
+**Problem.** The source without tests grew from 68,010 lines in 0.5.0 to 86,305, of which 72% are Go, and 0.6.0 was to be no larger than 0.5.0.
+
+    git ls-files | grep -E '\.(go|py)$' | grep -vE '_test\.go|/tests/|^test/' | xargs cat | wc -l
+
+**The goal is missed.** The deletions below remove 863 lines of Go, where 18,295 lines were needed in all.
+
+| Deleted | Lines |
+| --- | --- |
+| In `legacy`: the results and refusal messages of old commands, the split into a decision and its effect, and copies of the rules and types that format 6 has not changed | 570 |
+| A body decoder and a parser of the run's id in each handler, handlers that differed only in their blob, the loops around `wait.Broadcaster`, the second list of an old snapshot's blobs, and the second copies of the score search, the curve's downsampling and the coordinate map's download | 282 |
+| Unused declarations | 11 |
+
+**Method for `legacy`.** The stored logs of the five releases must replay to the recorded digests, but they reach only some branches. So the package before and after
+the change also applied the same 37,661 generated commands, of which 12,724 changed the state. Snapshots, conversions and sampled lists of blobs were identical.
+An earlier run had found a difference in `AddCheckpoint`.
+
+**Wrong guess:** that nobody reads the result of an old command. During a rolling upgrade, an upgraded leader answers the old coordinator that has proposed it.
+It now sends no result, and the proposer takes that of its own state machine, as every release does when the leader's answer is lost.
+
+**Wrong guess, again:** that the growth was repetition. `deadcode` found three functions, which only tests called. Outside `legacy`, `duplicates` found only
+short blocks. No function that only forwards was worth removing, and a shared helper for the commands' `--run` flag saved nothing and was reverted.
+
+| Kept | Why |
+| --- | --- |
+| The trend and the tally in `legacy`, about 1,500 lines | They decide pauses and results, which are in the state. Without them a replay reaches another state, and an old follower cannot read a snapshot that the leader has converted |
+| The members' rules in `legacy`, about 240 lines | With `round.State` embedded, the snapshots no longer have the releases' digests, which are the test of the replay |
+| The routes for whole weights and a delta's prefix | They are part of the released protocol |
+| The fallbacks for `ErrUnknownRoute`, and the status 404 in `callPeer` | The operator's machine is upgraded first, and coordinators of two releases run together during an upgrade |
+| The decoder of delta format 1 | Stored deltas use it |
+| Three tests for an anonymous health check | One limits the connection, and two authorize it in different servers. An anonymous role would join the code that publishes revocations |
+| The fields that the coordinator's services have in common | Each service has only what it needs. A shared struct would give all of them everything |
+| `faults.RebootTargets`, `GetMaximumEncodedSize`, and methods of the agent's client that only tests call | They would move to a test file |
+
+Reaching the goal takes the removal of documented features. Ending the replay of old logs would give 3,696 lines.
+
+## Release 0.4.0
+
 **Problem.** The source without tests grew from 32,000 to 47,266 lines in two releases, and 0.4.0 was to be no larger.
 Only deleting mechanisms counts: not denser lines, fewer comments, moved files, or the loss of a documented behaviour or a check.
 
@@ -7,7 +46,7 @@ Only deleting mechanisms counts: not denser lines, fewer comments, moved files, 
 
 **The goal is missed by 5,028 lines:** commit `8db390a` has 52,294.
 
-## Lines per feature
+### Lines per feature
 
 Net lines of the commits since 0.3.0, each counted under its main subject.
 
@@ -30,7 +69,7 @@ Net lines of the commits since 0.3.0, each counted under its main subject.
 | Deleting protocol level 1, the old recipes and the encoder of delta format 1 | -432 |
 | Other changes | +229 |
 
-## Deleted
+### Deleted
 
 | Mechanism | Lines | Cost |
 | --- | --- | --- |
@@ -48,7 +87,7 @@ with fault injection does not reach, and none that tests do not reach either. `v
 The largest runs of similar lines outside tests were import lists, struct fields and command declarations. The load generator already uses the
 client, the planner and the encoder of the agent, and the simulator uses the trainer's recipe.
 
-## Rejected
+### Rejected
 
 Sizes are estimates from the files' lengths. Speeds are those of the linked entries.
 
