@@ -4,3 +4,5 @@
 One machine cannot answer it: the servers alone need more than its 32 cores ([earlier runs](separate-machines.md)).
 
 **Smallest cluster.** The goal's 30 servers: three regions 80 ms apart, each with a coordinator of 8 cores and nine stores of 4. Eight generators of 8 cores are 100 ms away with 0.5% loss, because one of four starved before.
+
+**Second question.** With relayed blobs, caches that fill during the commit and one checking generator, do both workloads stay below 10 s on the same machines, and do they survive the loss of a store, the leader and its region without a violation?

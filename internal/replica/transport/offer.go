@@ -16,8 +16,9 @@ import (
 const (
 	// maximumBufferedBytes bounds the content that waits in memory for the local disk.
 	maximumBufferedBytes = 256 << 20
-	// offerGracePeriod is how long OfferBlobs waits for the other peers once a majority has the blob.
-	offerGracePeriod = time.Second
+	// offerGracePeriod is how long OfferBlobs waits for the other peers once a majority has the blob. A peer that still lacks
+	// it then holds all later entries. The period must end before the others delete the blob.
+	offerGracePeriod = 5 * time.Second
 	// maximumOfferCount bounds the offers for one command, because a peer deletes an offered blob unless the command
 	// follows within 10 s. The peers fetch the other blobs, concurrently and pinned, when the command arrives.
 	maximumOfferCount = 16

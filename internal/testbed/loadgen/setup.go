@@ -160,7 +160,8 @@ func (w *Workload) enrolMember(ctx context.Context, index int, invitation protoc
 	}
 	m.client = client.NewClient(client.Config{
 		HTTP: httpClient, CacheHTTP: cacheHTTP, Coordinators: invitation.Coordinators, Keys: invitation.GetKeyChain(),
-		OnFailure: func(string, error) { w.recorder.addCount(countRetries) },
+		OnFailure:      func(string, error) { w.recorder.addCount(countRetries) },
+		AddRevocations: func(protocol.Revocations) {}, // Like an agent, the member then needs a view before it uploads to a coordinator.
 	})
 	enrolment, err := m.client.EnrolMember(ctx, invitation.Token)
 	if err != nil {
