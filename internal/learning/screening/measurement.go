@@ -2,15 +2,17 @@ package screening
 
 import (
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/parallel"
 )
 
 const (
-	// referenceLimit is the number of randomly chosen updates with which each update is compared. Each has a bit of a uint64.
+	// referenceLimit is the number of randomly chosen updates with which each update is compared.
 	referenceLimit = 64
 	// sketchLength gives the cosine of two sketches a standard error of at most 1/16.
 	sketchLength = 256
@@ -40,12 +42,36 @@ type SignSketch [sketchLength]int16
 type References struct {
 	partitioning *codec.Partitioning
 	sample       Sample
-	// signs is indexed by the position in sample.Partitions and the local index. It is nil where no reference has an entry.
-	signs [][]signMasks
+	// signs is indexed by the position in sample.Partitions and the reference.
+	signs [][referenceLimit]signBitmap
+	// getHashes returns, for each local index of a position, the sketch's bucket in the low byte and its sign in the highest bit.
+	getHashes []func() []uint16
 }
 
-// signMasks has one bit for each reference.
-type signMasks struct{ present, negative uint64 }
+// signBitmap has one bit for each local index of a partition. It is nil for an update without an entry there.
+type signBitmap []struct{ present, negative uint64 }
+
+// decodeSigns also passes the entries to visit.
+func decodeSigns(decoder *codec.SegmentDecoder, update *codec.Update, partition, length int, visit func(indices []uint32, levels []int32)) (signBitmap, error) {
+	signs := make(signBitmap, (length+63)/64)
+	return signs, decoder.VisitSegment(update, partition, func(indices []uint32, levels []int32) {
+		for entry, index := range indices {
+			word := &signs[index/64]
+			word.present, word.negative = word.present|1<<(index%64), word.negative|uint64(uint32(levels[entry])>>31)<<(index%64)
+		}
+		visit(indices, levels)
+	})
+}
+
+// compareSigns counts the indices that both bitmaps have, and those of them with opposite signs.
+func (s signBitmap) compareSigns(other signBitmap) (sharedCount, opposedCount int) {
+	s = s[:len(other)]
+	for index, word := range other {
+		shared := word.present & s[index].present
+		sharedCount, opposedCount = sharedCount+bits.OnesCount64(shared), opposedCount+bits.OnesCount64(shared&(word.negative^s[index].negative))
+	}
+	return sharedCount, opposedCount
+}
 
 // SelectReferences returns the first candidates that have an entry in the sample, and their indices. readUpdates returns
 // the candidates from start to end-1.
@@ -63,24 +89,23 @@ func SelectReferences(p *codec.Partitioning, sample Sample, candidateCount int, 
 			start++
 		}
 	}
-	r := &References{partitioning: p, sample: sample, signs: make([][]signMasks, len(sample.Partitions))}
-	return r, indices, parallel.RunTasks(len(r.signs), func(decoder *codec.SegmentDecoder, position int) error {
+	r := &References{partitioning: p, sample: sample, signs: make([][referenceLimit]signBitmap, len(sample.Partitions)), getHashes: make([]func() []uint16, len(sample.Partitions))}
+	return r, indices, parallel.RunTasks(len(r.signs), func(decoder *codec.SegmentDecoder, position int) (err error) {
 		partition := sample.Partitions[position]
-		for bit, update := range selected {
-			if r.signs[position] == nil && update.HasEntries(partition) {
-				r.signs[position] = make([]signMasks, p.GetPartitionLength(partition))
+		r.getHashes[position] = sync.OnceValue(func() []uint16 {
+			hashes := make([]uint16, p.GetPartitionLength(partition))
+			for index := range hashes {
+				hash := rand.NewPCG(sample.HashSeed, uint64(p.GetFlatIndex(partition, uint32(index)))).Uint64()
+				hashes[index] = uint16(hash%sketchLength | hash>>63<<15)
 			}
-			signs := r.signs[position]
-			if err := decoder.VisitSegment(update, partition, func(indices []uint32, levels []int32) {
-				for entry, index := range indices {
-					signs[index].present |= 1 << bit
-					signs[index].negative |= uint64(uint32(levels[entry])>>31) << bit
-				}
-			}); err != nil {
-				return err
+			return hashes
+		})
+		for reference, update := range selected {
+			if err == nil && update.HasEntries(partition) {
+				r.signs[position][reference], err = decodeSigns(decoder, update, partition, p.GetPartitionLength(partition), func([]uint32, []int32) {})
 			}
 		}
-		return nil
+		return err
 	})
 }
 
@@ -89,53 +114,29 @@ func (r *References) MeasureUpdate(update *codec.Update) (Measurement, error) {
 	measurement := Measurement{Sketches: map[int]*SignSketch{}}
 	var decoder codec.SegmentDecoder
 	var sharedCounts, opposedCounts [referenceLimit]int
-	var shared, opposed []uint64
 	for position, partition := range r.sample.Partitions {
 		if !update.HasEntries(partition) {
 			continue
 		}
-		sketch, signs := new(SignSketch), r.signs[position]
+		sketch, hashes := new(SignSketch), r.getHashes[position]()
 		measurement.Sketches[partition] = sketch
-		if err := decoder.VisitSegment(update, partition, func(indices []uint32, levels []int32) {
+		signs, err := decodeSigns(&decoder, update, partition, len(hashes), func(indices []uint32, levels []int32) {
 			for entry, index := range indices {
-				hash := rand.NewPCG(r.sample.HashSeed, uint64(r.partitioning.GetFlatIndex(partition, index))).Uint64()
-				sketch[hash%sketchLength] += 1 - 2*int16(uint32(hash>>63)^uint32(levels[entry])>>31)
+				sketch[hashes[index]%sketchLength] += int16(hashes[index]^uint16(levels[entry]>>16))>>15 | 1
 			}
-			shared, opposed = shared[:0], opposed[:0]
-			for entry := 0; signs != nil && entry < len(indices); entry++ { // In a loop of their own, the cache misses overlap.
-				masks := signs[indices[entry]]
-				shared, opposed = append(shared, masks.present), append(opposed, masks.present&(masks.negative^uint64(levels[entry]>>31)))
-			}
-			countBits(&sharedCounts, shared)
-			countBits(&opposedCounts, opposed)
-		}); err != nil {
+		})
+		if err != nil {
 			return Measurement{}, err
 		}
+		for reference, other := range r.signs[position] {
+			sharedCount, opposedCount := signs.compareSigns(other)
+			sharedCounts[reference], opposedCounts[reference] = sharedCounts[reference]+sharedCount, opposedCounts[reference]+opposedCount
+		}
 	}
-	for bit, count := range sharedCounts {
-		measurement.ZScores[bit] = float64(count-2*opposedCounts[bit]) / math.Sqrt(float64(max(1, count)))
+	for reference, count := range sharedCounts {
+		measurement.ZScores[reference] = float64(count-2*opposedCounts[reference]) / math.Sqrt(float64(max(1, count)))
 	}
 	return measurement, nil
-}
-
-// countBits adds, for each bit, the number of words in which it is set. It counts 15 words in 4-bit fields, and 255 in bytes.
-func countBits(counts *[referenceLimit]int, words []uint64) {
-	const nibbleOnes, lowNibbles = 0x1111_1111_1111_1111, 0x0f0f_0f0f_0f0f_0f0f
-	for block := range slices.Chunk(words, math.MaxUint8) {
-		var byteCounts [8]uint64
-		for ; len(block) > 0; block = block[min(len(block), 15):] {
-			var count0, count1, count2, count3 uint64
-			for _, word := range block[:min(len(block), 15)] {
-				count0, count1, count2, count3 = count0+word&nibbleOnes, count1+word>>1&nibbleOnes, count2+word>>2&nibbleOnes, count3+word>>3&nibbleOnes
-			}
-			for shift, count := range [4]uint64{count0, count1, count2, count3} {
-				byteCounts[shift], byteCounts[shift+4] = byteCounts[shift]+count&lowNibbles, byteCounts[shift+4]+count>>4&lowNibbles
-			}
-		}
-		for bit := range counts {
-			counts[bit] += int(uint8(byteCounts[bit%8] >> (bit &^ 7)))
-		}
-	}
 }
 
 // computeCosine returns the cosine of two updates' signs in the partitions that both have, or NaN if there are none.

@@ -188,7 +188,7 @@ func BenchmarkScoreRoundOf240Updates(b *testing.B) {
 	random := rand.New(rand.NewPCG(7, 8))
 	var entries codec.Entries
 	for index := range p.GetParameterCount() {
-		if p.GetStripePartition(index/codec.StripeLength)%4 == 0 && random.IntN(25) == 0 {
+		if p.GetStripePartition(index/codec.StripeLength)%4 == 0 && random.IntN(4) == 0 {
 			entries.Indices, entries.Levels = append(entries.Indices, uint32(index)), append(entries.Levels, 2*random.Int32N(2)-1)
 		}
 	}
