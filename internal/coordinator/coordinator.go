@@ -101,7 +101,8 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 	c.node, err = replica.OpenNode(replica.Config{
 		ID: c.Node.ID, Peers: c.Node.Coordinators, Join: c.Node.Join, ClusterID: c.Credentials.AuthorityDigest.String(),
 		DataDirectory: c.Node.DataDirectory, RuntimeDirectory: c.Node.RuntimeDirectory,
-		Client: c.peers.client, StateMachine: c.machine, CanRetire: c.machine.canRetire, OnLeaderChange: c.machine.progress.NotifySubscribers, Logger: c.Logger,
+		Client: c.peers.client, BlobClient: c.newHTTPClient(identity.RoleCoordinator),
+		StateMachine: c.machine, CanRetire: c.machine.canRetire, OnLeaderChange: c.machine.progress.NotifySubscribers, Logger: c.Logger,
 		IsReplica:          func(connection *tls.ConnectionState, id uint64) bool { return isReplica(c.Credentials, connection, id) },
 		CountConfirmations: c.Credentials.CountConfirmations, HealthPath: protocol.RouteHealth.FormatPath(),
 	})

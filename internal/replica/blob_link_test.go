@@ -98,7 +98,7 @@ func TestFollowersRelayALargeBlobAndSurviveAFailingRelay(t *testing.T) {
 			leader, followers := cluster.findRoles()
 			var hasRelayed atomic.Bool
 			cluster.replicas[followers[0]].beforeBulkWrite.Store(new(func() error { hasRelayed.Store(true); return writeRange(t.Context()) }))
-			large := newRandomBlob(9 << 20)
+			large := newRandomBlob(17 << 20)
 			require.NoError(t, cluster.submitBlob(leader, large))
 			for _, id := range followers {
 				cluster.requireReplicated(id, []digest.Digest{large.Digest})

@@ -6,6 +6,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -64,8 +65,8 @@ type Config struct {
 	DataDirectory string
 	// RuntimeDirectory holds the runtime marker. It must not be copied or restored with DataDirectory.
 	RuntimeDirectory string
-	// Client reaches the peers over HTTPS. It must have no overall timeout.
-	Client *http.Client
+	// Client reaches the peers over HTTPS. It must have no overall timeout. BlobClient, if set, is the same with its own connections.
+	Client, BlobClient *http.Client
 	// IsReplica reports whether the other end of a connection has an unrevoked certificate of replica id.
 	IsReplica func(connection *tls.ConnectionState, id uint64) bool
 	// CountConfirmations returns the number of peers whose revocations Client has recently received.
@@ -140,7 +141,7 @@ func OpenNode(config Config) (_ *Node, err error) {
 		return nil, errors.Join(err, n.closeFiles())
 	}
 	n.transport = transport.NewTransport(transport.Config{
-		ID: config.ID, Client: config.Client, Store: n.store, Logger: config.Logger, Receiver: eventReceiver{n},
+		ID: config.ID, Client: config.Client, BlobClient: cmp.Or(config.BlobClient, config.Client), Store: n.store, Logger: config.Logger, Receiver: eventReceiver{n},
 		IsReplica: config.IsReplica, HasLease: n.HasLease, HealthPath: config.HealthPath,
 		GetExtraTimeout: func() time.Duration { return n.status.Load().ExtraTimeout },
 	})

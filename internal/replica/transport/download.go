@@ -39,7 +39,7 @@ func (t *Transport) downloadBlob(session context.Context, source *peer, fetch co
 		}
 	}
 	reader := &rangeReader{current: first.content, nextOffset: int64(len(first.content)), size: first.size, concurrency: 1, read: func(offset int64) (result rangeResult) {
-		if !isOffered {
+		if !isOffered || fetch.Size < minimumRelayedSize {
 			return t.readRange(ctx, source, rangeID{fetch.Digest, offset}, 0)
 		}
 		result, result.err = t.readOfferedRange(ctx, source, rangeID{fetch.Digest, offset})

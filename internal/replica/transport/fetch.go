@@ -114,7 +114,7 @@ func (t *Transport) markFailingSource(source *peer, cause error) {
 		t.config.Logger.Warn("blob transfers from a reachable peer fail", "peer", source.id, "error", cause)
 	}
 	source.failureTime.Store(new(time.Now()))
-	t.config.Client.CloseIdleConnections()
+	t.config.BlobClient.CloseIdleConnections()
 }
 
 // listSources puts the origin first, then the source. Failing sources come last.

@@ -11,8 +11,12 @@ import (
 	"sparsemerge/internal/platform/wait"
 )
 
-// relayedRangeCount ranges stay in memory for the other receivers of an offer.
-const relayedRangeCount = rangeConcurrency
+const (
+	// From minimumRelayedSize on, a second transfer takes longer than a second hop between regions.
+	minimumRelayedSize = 16 << 20
+	// relayedRangeCount ranges stay in memory for the other receivers of an offer.
+	relayedRangeCount = rangeConcurrency
+)
 
 type rangeID struct {
 	blob   digest.Digest
@@ -35,14 +39,14 @@ func (t *Transport) readOfferedRange(ctx context.Context, origin *peer, id range
 	if relay.id == t.config.ID {
 		sources = sources[:1]
 	}
-	return wait.FetchHedged(ctx, &t.relayHedger, sources, func(ctx context.Context, source string) (result rangeResult, _ error) {
-		switch {
+	return wait.FetchHedged(ctx, &t.relayHedger, sources, func(_ context.Context, source string) (result rangeResult, _ error) {
+		switch { // The slower read continues, because a cancellation would close its connection.
 		case relay.id == t.config.ID:
 			result = t.readOwnedRange(origin, id)
 		case source == "origin":
-			result = t.readRange(ctx, origin, id, 0)
+			result = t.readRange(origin.getSession(), origin, id, 0)
 		default:
-			result = t.readRange(ctx, relay, id, origin.id)
+			result = t.readRange(relay.getSession(), relay, id, origin.id)
 		}
 		return result, result.err
 	})

@@ -119,6 +119,7 @@ func (t *Transport) runStreamReaders(source *peer) {
 		t.config.Logger.Debug("incoming streams ended", "peer", source.id, "error", err)
 		if errors.Is(err, wait.ErrNoProgress) && wasConnected.Load() { // Otherwise this would cancel a slow handshake.
 			t.config.Client.CloseIdleConnections() // whatever broke this connection silently has broken those too
+			t.config.BlobClient.CloseIdleConnections()
 		}
 		if wasConnected.Load() {
 			t.markUnreachable(source, err)

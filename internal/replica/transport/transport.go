@@ -17,6 +17,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -48,11 +49,12 @@ type Receiver interface {
 
 // Config configures the transport of one replica.
 type Config struct {
-	ID       uint64
-	Client   *http.Client
-	Store    *blob.Store
-	Receiver Receiver
-	Logger   *slog.Logger
+	ID uint64
+	// BlobClient carries only ranges and samples, so that its few connections keep their large windows.
+	Client, BlobClient *http.Client
+	Store              *blob.Store
+	Receiver           Receiver
+	Logger             *slog.Logger
 	// IsReplica reports whether the other end of a connection has an unrevoked certificate of replica id.
 	IsReplica func(connection *tls.ConnectionState, id uint64) bool
 	// HasLease reports whether a later call of IsReplica applies every complete revocation.
@@ -173,7 +175,11 @@ func (t *Transport) callPeer(ctx context.Context, target *peer, method, path str
 	if err != nil {
 		return nil, err
 	}
-	response, err := t.config.Client.Do(request)
+	client := t.config.Client
+	if path == samplePath || strings.HasPrefix(path, blobsPath) {
+		client = t.config.BlobClient
+	}
+	response, err := client.Do(request)
 	if err != nil {
 		return nil, err
 	}
