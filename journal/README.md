@@ -102,6 +102,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [Why TestScrollingReachesEveryMember failed under load](flaky-scroll-test.md)
 - [Comparison with Flower](flower-comparison.md)
 - [The run at full size](full-size-run.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Independent check of 0.4.0 on separate machines](independent-check.md)
 - [Growth with members, parameters and aggregators](linear-growth.md)
 - [The load generator](load-generator.md)

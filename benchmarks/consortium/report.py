@@ -7,6 +7,7 @@ import contextlib
 import csv
 import json
 import math
+import operator
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -49,14 +50,19 @@ def summarize_member(log: ProcessLog, run: RunLogs) -> Record:
 
 
 def iterate_step_delays(log: ProcessLog) -> Iterator[float]:
-    """Yields the seconds from the end of each round's steps until a saved update is selected from their residual."""
+    """Yields the seconds from the end of each round's steps until the member has the preview of their first update."""
+
+    def find_next(records: list[Record], key: str, minimum: float) -> Record:
+        return records[bisect.bisect_left(records, minimum, key=operator.itemgetter(key))]
+
     saved_rounds = {record["round"] for record in list_saved_uploads(log)}
-    selection_times = sorted(record["time"] for record in list_selections(log) if record["round"] in saved_rounds)
-    acceptance_times = [record["time"] for record in log.events["delta accepted"]]
+    selections = [record for record in list_selections(log) if record["round"] in saved_rounds]
+    selections.sort(key=operator.itemgetter("time"))
     for record in log.events["round"]:
         with contextlib.suppress(IndexError):  # The run has ended first.
-            acceptance_time = acceptance_times[bisect.bisect(acceptance_times, record["time"])]
-            yield selection_times[bisect.bisect_left(selection_times, acceptance_time)] - record["time"]
+            acceptance = find_next(log.events["delta accepted"], "time", record["time"])
+            selection = find_next(selections, "time", acceptance["time"])
+            yield find_next(log.events["preview verified"], "version", selection["round"])["time"] - record["time"]
 
 
 def create_report(run: RunLogs, target_loss: float) -> Record:

@@ -163,7 +163,8 @@ def iterate_resources(run: RunLogs) -> Iterator[list[str]]:
     activities, link_seconds = collections.Counter(), collections.Counter()
     for log in run.members:
         for record in log.events["round"][1:]:
-            activities.update(record["sample_counts"])
+            if record["time"] <= run.end_time:
+                activities.update(record["sample_counts"])
         uploads, downloads = log.events["upload"], log.events["download"]
         sending, receiving, busy = (sum_overlap(items, *period) for items in (uploads, downloads, uploads + downloads))
         link_seconds.update(
