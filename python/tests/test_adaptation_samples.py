@@ -49,7 +49,7 @@ def run_adaptation(corpus):
 @pytest.fixture
 def trained_keys(corpus):
     """Holds out more contracts, as revised drafts can be, and returns the passages that private training reads."""
-    with corpus._database as database:
+    with corpus as database:
         database.execute("UPDATE contracts SET is_held_out = 1 WHERE id <= 10")
     units = corpus.list_privacy_units("text", False).tolist()
     trained_keys = {key for unit in units for key in corpus.list_group_passages("text", unit)}

@@ -1,6 +1,7 @@
 """While a mount does not respond, nothing is sent, its path is logged, and a stop signal ends the trainer."""
 
 import fcntl
+import functools
 import os
 import signal
 import threading
@@ -8,6 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
+from document_files import create_archive
 from test_changes_during_scan import changes
 from test_exclusions import create_link, enter_directory, scan_texts, write_files
 from test_share_outages import ORIGINAL, arguments
@@ -15,7 +17,7 @@ from test_share_outages import ORIGINAL, arguments
 from sparsemerge.agent.send_barrier import SendBarrier
 from sparsemerge.commands import corpus_monitor
 from sparsemerge.commands.corpus_monitor import monitor_corpus
-from sparsemerge.documents import access_thread
+from sparsemerge.documents import access_thread, parallel_reading, storage
 from sparsemerge.errors import ContractWithdrawnError
 
 __all__ = ["arguments", "changes", "enter_directory"]
@@ -33,6 +35,7 @@ class SimulatedMount:
         self.is_responsive.set()
 
     def wrap_function(self, function):
+        @functools.wraps(function)
         def access_path(path, **options):
             if not self.is_responsive.is_set() and self.path in str(path):
                 previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
@@ -83,14 +86,14 @@ def wait_until(condition):
         time.sleep(0.001)
 
 
-@pytest.mark.parametrize(("path", "description"), [(MOUNT_POINT, MOUNT_POINT), (ORIGINAL, "a contract below data")])
-def test_blocked_check_blocks_updates_and_names_the_path(arguments, mount, path, description, caplog):
+@pytest.mark.parametrize("path", [MOUNT_POINT, ORIGINAL])
+def test_blocked_check_blocks_updates_and_names_the_path(arguments, mount, path, caplog):
     with monitor_corpus(arguments, SendBarrier(arguments.directory), None) as monitor:
         Path("member/discard-residual").unlink()
         mount.path = path
         mount.is_responsive.clear()
         wait_until(is_blocked)
-        wait_until(lambda: f"{description}, whose file system does not respond" in caplog.text)
+        wait_until(lambda: f"{path}, whose file system does not respond" in caplog.text)
         mount.is_responsive.set()
         wait_until(lambda: not is_blocked())
         monitor.check_contracts()
@@ -172,10 +175,26 @@ def test_stop_signal_ends_a_blocked_start(arguments, mount, start):
     assert not mount.has_timed_out
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the main thread lists and reads the used files")
-def test_stop_signal_ends_a_scan_that_blocks_while_it_reads(mount, changes):
-    mount.path, mount.timeout_seconds = ORIGINAL, 1
+def test_stop_signal_ends_a_scan_that_blocks_while_it_lists(mount, changes):
+    mount.path = ORIGINAL
     changes.append(mount.block_and_interrupt)
     with pytest.raises(KeyboardInterrupt):
         scan_texts("Litigation")
     assert not mount.has_timed_out
+
+
+@pytest.mark.parametrize("path", ["data", ORIGINAL, "data/records.jsonl", "data/large.zip"])
+def test_blocked_scan_names_the_path(mount, path, monkeypatch, caplog):
+    def restore_mount():
+        wait_until(lambda: f"{path}, whose file system does not respond" in caplog.text)
+        mount.is_responsive.set()
+
+    Path("data/records.jsonl").write_text('{"text": "Rent"}')
+    Path("data/large.zip").write_bytes(create_archive({"a.txt": "Rent " * parallel_reading.MAXIMUM_JOB_ARCHIVE_BYTES}))
+    mount.path, mount.on_block = path, threading.Thread(target=restore_mount).start
+    if path not in ("data", ORIGINAL):  # Only its read blocks.
+        monkeypatch.setattr(os, "lstat", os.lstat.__wrapped__)
+        monkeypatch.setattr(storage, "open_file", mount.wrap_function(storage.open_file))
+    mount.is_responsive.clear()
+    scan_texts()
+    assert mount.is_responsive.is_set() and not mount.has_timed_out

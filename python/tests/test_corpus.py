@@ -328,9 +328,9 @@ def test_directory_that_is_moved_behind_a_link_is_noticed(tmp_path, database_pat
     (tmp_path / "Litigation").mkdir()
     (tmp_path / "Acme/a.txt").write_text("text")
     corpus = scan_corpus(database_path)
-    assert list(corpus.iterate_file_checks()) == [False]
+    assert list(corpus.iterate_file_checks()) == [0]
     (tmp_path / "Acme").symlink_to((tmp_path / "Acme").rename(tmp_path / "Litigation/Acme"))
-    assert list(corpus.iterate_file_checks()) == [True]
+    assert list(map(bool, corpus.iterate_file_checks())) == [True]
 
 
 def test_contracts_that_return_after_an_interrupted_scan_are_used(tmp_path, database_path):

@@ -153,9 +153,7 @@ def test_illegible_insertion_in_a_styled_table_is_skipped_or_doubtful(secret):
         return create_word_file(format_styled_table(paragraph))
 
     assert read_words(create_file('<w:highlight w:val="black"/>')) == ["Our", "client", "pays", "the", "rent"]
-    assert {doubt.reason for doubt in extract_office_text(create_file('<w:color w:val="FFFFFF"/>')).doubts} == {
-        "covered"
-    }
+    assert list_doubts(extract_office_text(create_file('<w:color w:val="FFFFFF"/>'))) == [("markup", "")]
 
 
 @pytest.mark.parametrize(
@@ -170,12 +168,10 @@ def test_text_on_a_black_shape_or_under_a_thick_line_is_doubtful(shape):
     assert list_doubts(extract_office_text(create_word_file(body))) == [("covered", "secret")]
 
 
-def test_deletion_does_not_move_text_from_under_a_shape():
+def test_deletion_that_moves_text_from_under_a_shape_is_doubtful():
     deletion = f'<w:del w:id="1" w:author="A"><w:r><w:delText>{"old " * 90}</w:delText></w:r></w:del>'
     body = format_paragraph(format_picture(BLACK_BAR.format(1)), deletion, "secret") + "<w:p/>"
-    assert list_doubts(extract_office_text(create_word_file(body + format_paragraph("Rent")))) == [
-        ("covered", "secret")
-    ]
+    assert list_doubts(extract_office_text(create_word_file(body + format_paragraph("Rent")))) == [("markup", "")]
 
 
 @pytest.mark.parametrize("pattern", ["solid", "pct95"])

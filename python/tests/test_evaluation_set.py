@@ -95,6 +95,16 @@ def test_contracts_from_templates_keep_a_set_and_most_training_data(seed, contra
     assert evaluation and len(training) >= 0.7 * contract_count
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only near-duplicates of the set are dropped")
+def test_copied_passage_of_the_set_is_not_trained_on_among_contracts_from_templates():
+    texts = [contract.text for contract in generate_contracts(40, 0)]
+    replace_contracts(texts)
+    held_out_text = scan_passages()[1][0]
+    bundle = f"{generate_text(1, 300)}\n\n{held_out_text}\n\n{generate_text(2, 300)}"
+    replace_contracts([*texts, *(contract.text for contract in generate_contracts(40, 1)), bundle])
+    assert not any(held_out_text[:400] in text for text in scan_passages()[0])
+
+
 def test_set_is_bounded(monkeypatch):
     monkeypatch.setattr(evaluation_set, "PASSAGE_COUNT", 3)
     replace_contracts(FORM_TEXTS[::30] + TEXTS)
@@ -255,7 +265,7 @@ def test_scan_uses_no_update_from_clause_which_needs_sqlite_3_33():
     replace_contracts(TEXTS + [f"{text} signed" for text in TEXTS], layout="files")
     statements = []
     with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
-        corpus._database.set_trace_callback(statements.append)
+        corpus.set_trace_callback(statements.append)
         corpus.scan_files(Path("data"), ["1.txt"])
     assert statements and not any(re.match(r"\s*UPDATE [^(]*\bFROM\b", statement) for statement in statements)
 

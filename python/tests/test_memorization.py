@@ -9,7 +9,7 @@ from transformers import AutoTokenizer
 from sparsemerge.commands.memorization import run_measurement
 from sparsemerge.documents.contracts import Contract
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.redaction import Redactor
+from sparsemerge.redaction.redactor import Redactor
 
 LEGEND = "Confidential. The price for Vanterra Holdings is $4,750,000 in cash."
 

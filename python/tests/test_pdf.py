@@ -189,6 +189,35 @@ def test_undisplayed_form_value_is_skipped(entries, other_annotation):
     assert [line.rstrip("* ") for line in lines] == ["Tenant:"]
 
 
+@pytest.mark.parametrize("has_field", [False, True])
+@pytest.mark.parametrize(
+    ("entries", "expected_line"),
+    [
+        ("/Subtype/FreeText/Rect[60 600 200 620]/AP<</N 3 0 R>>", "Pay him 5 million today."),
+        ("/Subtype/Stamp/Rect[107 735 163 751]/AP<</N 3 0 R>>", "Pay him today."),
+        ("/Subtype/Stamp/F 1/Rect[107 735 163 751]/AP<</N 3 0 R>>", "Pay him today."),
+        ("/Subtype/Stamp/F 32/Rect[107 735 163 751]/AP<</N 3 0 R>>", "Pay him 5 million today."),
+        ("/Subtype/Square/IC[0 0 0]/C[0 0 0]/Rect[107 735 163 751]", "Pay him today."),
+    ],
+)
+def test_comment_adds_no_text_and_covers_the_same_text_beside_a_form_field(entries, expected_line, has_field):
+    font = "/Resources<</Font<</C<</Type/Font/Subtype/Type1/BaseFont/Courier>>>>>>"
+    stream = f"1 g 0 0 56 16 re f 0 g {draw_lines('secret', left=2, top=4)}"
+    field = "<</Subtype/Widget/FT/Tx/T(name)/V(Ann)/DA(/Helv 10 Tf)/Rect[60 500 200 514]>>"
+    lines = read_lines(
+        PRICE_LINE,
+        page_entries=f"/Annots[<<{entries}>>{field * has_field}]",
+        extra_object=f"<</Subtype/Form/BBox[0 0 56 16]{font}/Length {len(stream)}>>stream\n{stream}\nendstream",
+    )
+    assert lines == [expected_line] + ["Ann"] * has_field
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the position of a page number")
+def test_number_that_remains_alone_in_a_redacted_line_is_read():
+    page = draw_lines("Rent") + draw_lines("secret 45 secret", left=250, top=700) + draw_lines("End", top=660)
+    assert read_lines(page + "249 696 38 14 re f 309 696 38 14 re f") == ["Rent", "45", "End"]
+
+
 @pytest.mark.parametrize(
     ("glyphs", "actual_text", "expected"),
     [("XXX", "(410)", "XXX"), ("fi", "<FEFFFB01>", "fi"), ("e", "<FEFF00E9>", "é")],

@@ -87,11 +87,10 @@ def test_shapes_of_a_drawing_are_not_compared_with_one_another(monkeypatch):
 
     counts, has_overlap = [], pdf_visibility.has_overlap
     monkeypatch.setattr(pdf_visibility, "has_overlap", count_comparisons)
-    monkeypatch.setattr(pdf_visibility, "MAXIMUM_PAIR_COUNT", 1000)
     shapes = "".join(f"{index % 500} {index // 500 * 9} 5 5 re f " for index in range(3000))
     page = draw_lines("Plan", "secret") + shapes + "55 722 60 14 re f"
     assert extract_pdf_text(create_pdf(page)).text == "Plan"
-    assert sum(counts) <= 2 * 3000
+    assert sum(counts) <= 2 * 3001
 
 
 @pytest.mark.parametrize(

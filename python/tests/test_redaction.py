@@ -8,7 +8,8 @@ import pytest
 
 from sparsemerge.documents.contracts import Contract, read_file
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.redaction import Redactor, list_redaction_lines, load_redactor
+from sparsemerge.redaction.redactor import Redactor
+from sparsemerge.redaction.settings import list_redaction_lines, load_redactor
 from sparsemerge.redaction.term_list import read_terms
 
 TERMS = [

@@ -126,7 +126,7 @@ def test_file_that_is_missing_after_the_second_scan_is_withdrawn(arguments):
     with open_corpus(arguments) as corpus:
         corpus.scan_files(arguments.data, [], corpus.list_file_keys())
         with unmount_share():
-            assert len(corpus.drop_changed_files(arguments.data, [])) == 1
+            assert len(corpus.drop_files(arguments.data, [], set(corpus.iterate_file_checks()) - {0})) == 1
         assert list_texts(corpus) == PUBLIC
         assert any("a.txt" in message for message in corpus.list_problems())
 

@@ -29,10 +29,9 @@ def read_body(body):
 
 
 @pytest.mark.parametrize("format_container", [format_text_box, format_table])
-def test_overflow_is_skipped_and_reported(format_container):
+def test_overflow_is_doubtful(format_container):
     extraction = read_body(format_container(OVERFLOWING_PARAGRAPHS) + format_paragraph("Pay in 7 days."))
-    assert extraction.text == "Rent is 4.5 million.\nPay in 7 days."
-    assert (list(extraction.omissions), extraction.doubts) == (["partly hidden"], ())
+    assert list_doubts(extraction) == [("covered", "Rent is 4.5 million. secret 7")]
 
 
 def test_row_with_a_minimum_height_is_read_whole():
@@ -48,9 +47,9 @@ def test_text_that_fits_is_read_whole_in_any_script(format_container):
         assert (extraction.text, extraction.doubts) == (text, ())
 
 
-def test_text_box_outside_the_page_is_skipped():
+def test_text_box_outside_the_page_is_doubtful():
     body = format_paragraph("Rent") + format_text_box(format_paragraph("secret"), top_points=-800)
-    assert read_body(body).text == "Rent"
+    assert list_doubts(read_body(body)) == [("covered", "secret")]
 
 
 def test_text_under_a_wrapped_drawing_is_doubtful():
@@ -99,10 +98,10 @@ def test_automatic_number_fields_of_rtf_are_counted():
     assert extract_office_text(content).text == "1. Rent\n1.1. Rent"
 
 
-def test_overflow_of_a_frame_is_skipped():
+def test_overflow_of_a_frame_is_doubtful():
     frame = '<w:framePr w:w="3000" w:h="400" w:hRule="exact" w:hAnchor="page" w:vAnchor="page" w:x="900" w:y="5000"/>'
     paragraph = format_paragraph("Rent", "<w:r><w:br/><w:br/><w:br/></w:r>", "secret", properties=frame)
-    assert read_body(paragraph + format_paragraph("Tax")).text == "Rent\nTax"
+    assert list_doubts(read_body(paragraph + format_paragraph("Tax"))) == [("covered", "Rent secret")]
 
 
 def test_text_box_without_a_size_is_read():
@@ -125,4 +124,4 @@ def test_check_boxes_show_their_state():
 
 def test_part_of_a_text_box_outside_the_page_is_doubtful():
     box = format_text_box(format_paragraph("Rent" + " " * 30 + "secret")).replace("margin-left:0", "margin-left:460pt")
-    assert list_doubts(read_body(box + format_paragraph("Tax"))) == [("covered", "Rent secret")]
+    assert set(list_doubts(read_body(box + format_paragraph("Tax")))) == {("covered", "Rent secret")}

@@ -25,7 +25,7 @@ from sparsemerge.documents.listing import list_roots, resolve_data_directories
 from sparsemerge.documents.selection import Selection, UnreadFile
 from sparsemerge.errors import ContractWithdrawnError
 from sparsemerge.privacy.withdrawal import record_contracts
-from sparsemerge.redaction import load_redactor
+from sparsemerge.redaction.settings import load_redactor
 from sparsemerge.run_directory import get_run_directory
 
 logger = logging.getLogger(__name__)
@@ -184,9 +184,10 @@ class CorpusMonitor:
         """
         directory = self._run_directory
         storage.update_listings(list_roots(self._arguments.data))
-        if any(self._corpus.iterate_file_checks()):
+        if self._list_changed_files():
             self._scan_files()
-            if len(dropped_keys := self._corpus.drop_changed_files(self._arguments.data, self._exclusions)):
+            if file_ids := self._list_changed_files():
+                dropped_keys = self._corpus.drop_files(self._arguments.data, self._exclusions, file_ids)
                 self.file_keys = numpy.setdiff1d(self.file_keys, dropped_keys)
                 report_scan(self._corpus, self._arguments.data, directory / PROBLEMS_FILE_NAME)
         is_withdrawn = record_contracts(directory, self._corpus.list_digests())
@@ -199,6 +200,11 @@ class CorpusMonitor:
             self._barrier.end_scan()
         self._thread = threading.Thread(target=self._wait_for_change, daemon=True)
         self._thread.start()
+
+    def _list_changed_files(self) -> list[int]:
+        """Uses its own checker, because another thread may be using that of find_change."""
+        with _open_checker(self._run_directory) as (thread, corpus):
+            return thread.call_function(lambda: sorted(set(corpus.iterate_file_checks()) - {0}))
 
     def _scan_again(self) -> None:
         self.close()
@@ -243,11 +249,10 @@ class CorpusMonitor:
             yield from (inode in inodes for inode in _iterate_inodes(corpus.list_used_paths()))
 
     def _iterate_file_checks(self, corpus: Corpus) -> Iterator[bool]:
-        description = f"a contract below {', '.join(map(str, list_roots(self._arguments.data)))}"
-        record_access(description)
-        for is_changed in itertools.chain(corpus.iterate_file_checks(), map(storage.is_present, self._missing_paths)):
-            yield is_changed
-            record_access(description)
+        yield from map(bool, corpus.iterate_file_checks())
+        for path in self._missing_paths:
+            record_access(path)
+            yield storage.is_present(path)
 
     def _run_check(
         self, checker: Checker, barrier: SendBarrier, on_poll: Callable[[], object] = lambda: None

@@ -28,7 +28,7 @@ from sparsemerge.documents.selection import Candidate, Selection
 from sparsemerge.documents.storage import format_location, parse_location
 from sparsemerge.documents.text_matcher import TextMatcher
 from sparsemerge.errors import NoDataError, SparsemergeError
-from sparsemerge.redaction import add_redaction_arguments, list_redaction_lines
+from sparsemerge.redaction.settings import add_redaction_arguments, list_redaction_lines
 from sparsemerge.run_directory import create_run_directory, is_member_directory
 
 logger = logging.getLogger(__name__)

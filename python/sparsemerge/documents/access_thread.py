@@ -5,10 +5,11 @@ Only a fatal signal ends a system call on a hard NFS mount or on FUSE, and Pytho
 
 import concurrent.futures
 import contextlib
+import itertools
 import logging
 import queue
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 logger = logging.getLogger(__name__)
@@ -77,9 +78,23 @@ class AccessThread(threading.Thread):
 
 
 def call_in_access_thread(function: Callable[[], Result]) -> Result:
-    """Is AccessThread.call_function in a new thread."""
+    """Is AccessThread.call_function in a new thread, unless the current thread is one."""
+    if isinstance(threading.current_thread(), AccessThread):
+        return function()
     with contextlib.closing(AccessThread()) as thread:
         return thread.call_function(function)
+
+
+def iterate_in_access_thread(items: Iterator[Result], batch_size: int, path: str | None = None) -> Iterator[Result]:
+    """Takes `batch_size` of `items` at a time in a new thread. `path` names the file from which all of them come."""
+
+    def take_batch() -> list[Result]:
+        record_access(path)
+        return list(itertools.islice(items, batch_size))
+
+    with contextlib.closing(AccessThread()) as thread:
+        while batch := thread.call_function(take_batch):
+            yield from batch
 
 
 def record_access(description: str | None) -> None:

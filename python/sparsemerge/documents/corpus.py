@@ -8,12 +8,12 @@ import os
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import Any
 
 import numpy
 from numpy.typing import NDArray
 
 from sparsemerge.documents import corpus_units, storage
+from sparsemerge.documents.access_thread import call_in_access_thread
 from sparsemerge.documents.corpus_database import CorpusDatabase
 from sparsemerge.documents.corpus_scan import CorpusScan, compute_key, get_signature
 from sparsemerge.documents.evaluation_set import HELD_OUT_PERIOD
@@ -44,18 +44,16 @@ class CorpusSummary:
     near_duplicate_count: int = 0
 
 
-class Corpus:
+class Corpus(CorpusDatabase):
     """The passages at `database_path`, which only its owner can read. `directory` is the member's."""
 
+    list_privacy_units = corpus_units.list_privacy_units
+
     def __init__(self, database_path: Path) -> None:
-        self.path, self.directory = database_path, find_member_directory(database_path.parent)
+        self.directory = find_member_directory(database_path.parent)
         self.data_directories: list[str] = []  # The real paths of the last scan's roots.
         with self._translate_errors():
-            self._database = CorpusDatabase(database_path)
-
-    def close(self) -> None:
-        """Closes the database."""
-        self._database.close()
+            super().__init__(database_path)
 
     def scan_files(self, roots: Roots, lines: Sequence[str] = (), file_keys: FileKeys | None = None) -> CorpusSummary:
         """Reads new and changed files, and forgets removed ones and all that the `lines` of exclusions.txt exclude.
@@ -63,12 +61,11 @@ class Corpus:
         With `file_keys`, a result of list_file_keys, all other files are reported instead of read.
         """
         storage.update_listings(list_roots(roots))
-        self.data_directories = resolve_data_directories(roots)
+        self.data_directories = call_in_access_thread(lambda: resolve_data_directories(roots))
         (selection := Selection(roots, lines, self.directory)).record_covered_files()
         selection.check_patterns()
         with self._translate_errors():
-            scan = CorpusScan(self._database, selection)
-            scan.read_files(lambda path: file_keys is None or self._has_file(file_keys, path))
+            CorpusScan(self, selection).read_files(lambda path: file_keys is None or self._has_file(file_keys, path))
         return self.compute_summary()
 
     def withhold_files(self, roots: Roots, lines: Sequence[str], files: Iterable[UnreadFile]) -> bool:
@@ -76,40 +73,46 @@ class Corpus:
         (selection := Selection(roots, lines, self.directory)).record_covered_files(files)
         with self._translate_errors():
             summary = self.compute_summary()
-            CorpusScan(self._database, selection).drop_files([])
+            CorpusScan(self, selection).drop_files([])
             return self.compute_summary() != summary
 
-    def drop_changed_files(self, roots: Roots, lines: Sequence[str]) -> FileKeys:
-        """Reports the files that have changed since the last scan as skipped, and returns their keys."""
-        file_ids = sorted({file_id for file_id, is_changed in self._check_dependencies() if is_changed})
+    def drop_files(self, roots: Roots, lines: Sequence[str], file_ids: Iterable[int]) -> FileKeys:
+        """Reports the files, which have changed since the last scan, as skipped. Returns their keys."""
         file_keys = self.list_file_keys()
         with self._translate_errors():
-            if file_ids:
-                CorpusScan(self._database, Selection(roots, lines, self.directory)).drop_files(file_ids)
+            CorpusScan(self, Selection(roots, lines, self.directory)).drop_files(file_ids)
         return numpy.setdiff1d(file_keys, self.list_file_keys())
 
     def list_file_keys(self) -> FileKeys:
         """Identifies the files with contracts by their paths below the root, which can be a link that changes."""
-        rows = self._database.execute("SELECT path FROM files WHERE contract_count")
-        return numpy.sort(numpy.fromiter((self._compute_file_key(path) for (path,) in rows), numpy.int64))
+        return numpy.sort(numpy.fromiter(map(self._compute_file_key, self.list_used_paths()), numpy.int64))
 
     def list_used_paths(self) -> list[bytes]:
         """Returns the paths of the files with contracts."""
-        return [path for (path,) in self._database.execute("SELECT path FROM files WHERE contract_count")]
+        return [path for (path,) in self.execute("SELECT path FROM files WHERE contract_count")]
 
     def compute_summary(self) -> CorpusSummary:
         """Counts the contracts and problems of the last scan."""
-        contract_count = self._database.query_number("SELECT sum(contract_count) FROM files")
+        contract_count = self.query_number("SELECT sum(contract_count) FROM files")
         return CorpusSummary(
             contract_count,
-            dict(self._database.execute("SELECT kind, count(*) FROM problems GROUP BY kind")),
-            contract_count - self._database.query_number("SELECT count(*) FROM contracts"),
-            self._database.query_number("SELECT count(*) FROM contracts WHERE unit != group_key"),
+            dict(self.execute("SELECT kind, count(*) FROM problems GROUP BY kind")),
+            contract_count - self.query_number("SELECT count(*) FROM contracts"),
+            self.query_number("SELECT count(*) FROM contracts WHERE unit != group_key"),
         )
 
-    def iterate_file_checks(self) -> Iterator[bool]:
-        """Yields for each file on which a contract depends whether it was changed or removed since the last scan."""
-        return (is_changed for _, is_changed in self._check_dependencies())
+    def iterate_file_checks(self) -> Iterator[int]:
+        """Yields for each approval and file on which a file's contracts depend 0 or, after a change, that file's id."""
+        query = "SELECT id, key FROM approvals CROSS JOIN files ON id = file WHERE is_given AND contract_count"
+        if rows := self.execute(query).fetchall():
+            approved_keys = load_approved_keys(self.directory)
+            yield from (file_id for file_id, key in rows if key not in approved_keys)
+        query = "SELECT rowid, file, path, signature FROM dependencies WHERE rowid > ? ORDER BY rowid LIMIT ?"
+        row_id = 0
+        while rows := self.execute(query, [row_id, FILE_CHECKS_PER_QUERY]).fetchall():
+            row_id, resolve_directory = rows[-1][0], functools.cache(os.path.realpath)
+            for _, file_id, path, signature in rows:
+                yield file_id if get_signature(path, resolve_directory) != signature else 0
 
     def iterate_missing_paths(self, file_keys: FileKeys) -> Iterator[str]:
         """Yields the files among `file_keys` that the last scan has not listed, unless it omitted a parent."""
@@ -119,32 +122,30 @@ class Corpus:
 
         @functools.lru_cache
         def is_excluded(path: bytes) -> bool:
-            return bool(path) and (
-                bool(self._database.query_number(query, path)) or is_excluded(path.rpartition(b"/")[0])
-            )
+            return bool(path) and (bool(self.query_number(query, path)) or is_excluded(path.rpartition(b"/")[0]))
 
-        rows = self._database.execute("SELECT path FROM absent_files WHERE path NOT IN (SELECT path FROM files)")
+        rows = self.execute("SELECT path FROM absent_files WHERE path NOT IN (SELECT path FROM files)")
         for (path,) in rows:
             if self._has_file(file_keys, path) and not is_excluded(path):
                 yield os.fsdecode(path)
 
     def list_problems(self) -> Iterator[str]:
         """Yields one message per problem of the last scan."""
-        return (message for (message,) in self._database.execute("SELECT message FROM problems"))
+        return (message for (message,) in self.execute("SELECT message FROM problems"))
 
     def count_contracts(self, objective: str = "text") -> int:
         """Returns the number of distinct contracts that were read."""
-        return self._database.query_number("SELECT count(*) FROM contracts WHERE objective = ?", objective)
+        return self.query_number("SELECT count(*) FROM contracts WHERE objective = ?", objective)
 
     def count_dropped_passages(self) -> int:
         """Returns the number of passages that are not trained on because they overlap the evaluation set."""
-        return self._database.query_number(
+        return self.query_number(
             "SELECT count(DISTINCT key) FROM dropped_passages CROSS JOIN samples USING (objective, key)"
         )
 
     def list_digests(self) -> NDArray[numpy.int64]:
         """Returns the digest of each distinct contract that was read."""
-        return numpy.fromiter((row[0] for row in self._database.execute("SELECT digest FROM contracts")), numpy.int64)
+        return numpy.fromiter((row[0] for row in self.execute("SELECT digest FROM contracts")), numpy.int64)
 
     def list_passages(
         self, is_held_out: bool, objective: str = "text", after: int = -1, limit: int = -1, is_private: bool = False
@@ -158,12 +159,12 @@ class Corpus:
             WHERE samples.objective = ?1 AND key > ?2 AND {condition}
                 AND (?3 OR NOT EXISTS (SELECT 1 FROM dropped_passages WHERE objective = ?1 AND key = samples.key))
             GROUP BY key HAVING (max(is_held_out) > 0) = ?3 ORDER BY key LIMIT ?4"""
-        return [key for (key,) in self._database.execute(query, [objective, after, is_held_out, limit])]
+        return [key for (key,) in self.execute(query, [objective, after, is_held_out, limit])]
 
     def list_all_passages(self, objective: str, limit: int) -> list[int]:
         """Returns the first `limit` keys, whatever their side."""
         query = "SELECT DISTINCT key FROM samples WHERE objective = ? ORDER BY key LIMIT ?"
-        return [key for (key,) in self._database.execute(query, [objective, limit])]
+        return [key for (key,) in self.execute(query, [objective, limit])]
 
     def list_held_out_units(self, objective: str, passage_limit: int, is_private: bool = False) -> list[list[int]]:
         """Returns the keys of each held-out unit's passages, up to a total of `passage_limit`.
@@ -173,20 +174,8 @@ class Corpus:
         condition = PRIVATE_HELD_OUT_CONDITION if is_private else "TRUE"
         query = f"""SELECT unit, key FROM contracts CROSS JOIN samples ON contract = id
             WHERE is_held_out > 0 AND {condition} AND contracts.objective = ? ORDER BY unit, key LIMIT ?"""
-        rows = self._database.execute(query, [objective, passage_limit])
+        rows = self.execute(query, [objective, passage_limit])
         return [sorted({key for _, key in group}) for _, group in itertools.groupby(rows, lambda row: row[0])]
-
-    def list_privacy_units(self, objective: str, are_distinct: bool) -> NDArray[numpy.int64]:
-        """Is corpus_units.list_privacy_units."""
-        return corpus_units.list_privacy_units(self._database, objective, are_distinct)
-
-    def list_group_passages(self, objective: str, group_key: int) -> list[int]:
-        """Returns the keys of the passages of one entry of list_privacy_units."""
-        return self._database.list_group_passages(objective, group_key)
-
-    def get_record(self, key: int) -> dict[str, Any]:
-        """Is CorpusDatabase.get_record."""
-        return self._database.get_record(key)
 
     @contextlib.contextmanager
     def _translate_errors(self) -> Iterator[None]:
@@ -197,18 +186,6 @@ class Corpus:
             raise SparsemergeError(f"{message}: {error}") from error
         except sqlite3.DatabaseError as error:
             raise SparsemergeError(f"cannot read {self.path}: {error}; delete it to rebuild it") from error
-
-    def _check_dependencies(self) -> Iterator[tuple[int, bool]]:
-        query = "SELECT id, key FROM approvals CROSS JOIN files ON id = file WHERE is_given AND contract_count"
-        if rows := self._database.execute(query).fetchall():
-            approved_keys = load_approved_keys(self.directory)
-            yield from ((file_id, True) for file_id, key in rows if key not in approved_keys)
-        query = "SELECT rowid, file, path, signature FROM dependencies WHERE rowid > ? ORDER BY rowid LIMIT ?"
-        row_id = 0
-        while rows := self._database.execute(query, [row_id, FILE_CHECKS_PER_QUERY]).fetchall():
-            row_id, resolve_directory = rows[-1][0], functools.cache(os.path.realpath)
-            for _, file_id, path, signature in rows:
-                yield file_id, get_signature(path, resolve_directory) != signature
 
     def _compute_file_key(self, path: bytes) -> int:
         for index, directory in enumerate(self.data_directories):

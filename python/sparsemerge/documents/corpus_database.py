@@ -87,9 +87,9 @@ class CorpusDatabase(sqlite3.Connection):
     """A connection to the file at `path`, which it creates or migrates."""
 
     def __init__(self, path: Path) -> None:
+        self.path = path
         path.touch(0o600)
         super().__init__(path)
-        self.directory = path.parent
         if (format_version := self.query_number("PRAGMA user_version")) > FORMAT_VERSION:
             raise sqlite3.DatabaseError(f"its format version is {format_version}, expected at most {FORMAT_VERSION}")
         self.executescript(CONNECTION_SETTINGS)
@@ -123,13 +123,9 @@ class CorpusDatabase(sqlite3.Connection):
         if slot := self.query_number("SELECT min(slot) FROM free_slots WHERE capacity = ?", len(content)):
             self.execute("DELETE FROM free_slots WHERE capacity = ? AND slot = ?", [len(content), slot])
             self.execute("UPDATE slots SET content = ? WHERE id = ?", [content, slot])
-        row = [
-            contract_id,
-            objective,
-            key,
-            slot or self.execute("INSERT INTO slots VALUES (NULL, ?)", [content]).lastrowid,
-        ]
-        self.execute("INSERT INTO samples VALUES (?, ?, ?, ?, ?)", [*row, byte_count])
+        else:
+            slot = self.execute("INSERT INTO slots VALUES (NULL, ?)", [content]).lastrowid or 0
+        self.execute("INSERT INTO samples VALUES (?, ?, ?, ?, ?)", [contract_id, objective, key, slot, byte_count])
 
     def query_number(self, query: str, *parameters: object) -> int:
         """Returns the only value of the only row, or 0 for NULL."""

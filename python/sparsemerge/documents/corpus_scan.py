@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from sparsemerge.documents import evaluation_set, storage
+from sparsemerge.documents.access_thread import iterate_in_access_thread, record_access
 from sparsemerge.documents.containers import CONTAINER_REASONS
 from sparsemerge.documents.corpus_database import CorpusDatabase
 from sparsemerge.documents.corpus_units import CHECKSUM_SHIFT, assign_units, get_compared_text
@@ -23,7 +24,7 @@ from sparsemerge.documents.similarity import compute_sketch
 from sparsemerge.documents.text_matcher import TextMatcher
 
 PASSAGE_LENGTH = 4000
-COMMIT_INTERVAL_SECONDS = 5
+COMMIT_INTERVAL_SECONDS, LISTING_BATCH_SIZE = 5, 64
 INSERT_ABSENT_FILES = "REPLACE INTO absent_files (path) SELECT path FROM files WHERE contract_count AND {}"
 # Sorting once after the first scan avoids a random write per passage. The temporary files hold no text.
 CREATE_KEY_INDEX = """
@@ -48,17 +49,11 @@ class CorpusScan:
 
     def read_files(self, may_be_read: Callable[[bytes], bool]) -> None:
         """Reads new and changed files, and forgets removed and excluded ones. Reports each that may not be read."""
-        signatures: collections.deque[str | None] = collections.deque()
-
-        def record_signature(item: Path | Problem) -> Path | Problem:
-            """Precedes the read, so that the next scan detects a change during it."""
-            signatures.append(get_signature(os.fsencode(item)) if isinstance(item, Path) else None)
-            return item
-
+        signatures = collections.deque[str | None]()
         with self._update_contracts():
             self._invalidate_files()
             scan, commit_time = self._database.query_number("SELECT max(scan) FROM files") + 1, time.monotonic()
-            items = map(record_signature, self._list_changed_files(scan, may_be_read))
+            items = self._list_changed_files(scan, may_be_read, signatures)
             for path, results in self._selection.read_candidates(items, _index_contract):
                 self._add_file(path, signatures.popleft(), scan, results)
                 if time.monotonic() - commit_time > COMMIT_INTERVAL_SECONDS:
@@ -104,34 +99,41 @@ class CorpusScan:
             database.execute(query)
         generations = {str(exclusion.generation): exclusion for exclusion in selection.exclusions}
         previous_generations = set(database.replace_setting("exclusions", " ".join(generations)).split())
-        if any(
-            generations[item].is_skip for item in generations.keys() - previous_generations
-        ):  # It may match members.
+        added_exclusions = (item for name, item in generations.items() if name not in previous_generations)
+        if any(item.is_skip for item in added_exclusions):  # It may match members.
             for suffix in CONTAINER_REASONS:
                 database.execute(f"{query} WHERE contract_count AND CAST(path AS TEXT) LIKE ?", [f"%{suffix}"])
         if previous_generations - generations.keys():
             database.execute(f"{query} WHERE id IN (SELECT file FROM problems WHERE kind IN ('excluded', 'skipped'))")
 
-    def _list_changed_files(self, scan: int, may_be_read: Callable[[bytes], bool]) -> Iterator[Path | Problem]:
-        """Omits the files that need not be read again, and marks them as seen by `scan`."""
+    def _list_changed_files(
+        self, scan: int, may_be_read: Callable[[bytes], bool], signatures: collections.deque[str | None]
+    ) -> Iterator[Path | Problem]:
+        """Appends the signature of each item before its read. Marks the unchanged files as seen by `scan`."""
         query = "SELECT id, signature, contract_count, is_retried FROM files WHERE path = ?"
         approvals_query = "SELECT key, is_given FROM approvals WHERE file = ?"
         resolve_directory = functools.lru_cache(maxsize=1)(os.path.realpath)
-        for item in self._selection.list_files():
-            if isinstance(item, Problem):
-                yield item
-                continue
-            row = self._database.execute(query, [path := os.fsencode(item)]).fetchone()
-            file_id, signature, contract_count, is_retried = row or [None] * 4
-            is_changed = signature != self._mark_named_file(item, get_signature(path, resolve_directory))
-            for key, is_given in self._database.execute(approvals_query, [file_id]):
-                is_changed |= (key in self._selection.approved_keys) != is_given
-            if (is_changed or is_retried) and may_be_read(path):
-                yield item
-            elif is_changed or (contract_count and not may_be_read(path)):  # Another command may have read it.
-                yield Problem(str(item), "skipped", "it is new to the running trainer, and is read at the next start")
-            else:
-                self._database.execute("UPDATE files SET scan = ? WHERE id = ?", [scan, file_id])
+        pairs = (
+            (item, get_signature(os.fsencode(item), resolve_directory) if isinstance(item, Path) else None)
+            for item in self._selection.list_files()
+        )
+        for item, signature in iterate_in_access_thread(pairs, LISTING_BATCH_SIZE):
+            if isinstance(item, Path):
+                row = self._database.execute(query, [path := os.fsencode(item)]).fetchone()
+                file_id, old_signature, contract_count, is_retried = row or [None] * 4
+                is_changed = old_signature != self._mark_named_file(item, signature)
+                for key, is_given in self._database.execute(approvals_query, [file_id]):
+                    is_changed |= (key in self._selection.approved_keys) != is_given
+                # A file with contracts may have been read by another command.
+                if not (is_allowed := may_be_read(path)) and (is_changed or contract_count):
+                    item = Problem(
+                        str(item), "skipped", "it is new to the running trainer, and is read at the next start"
+                    )
+                elif not (is_allowed and (is_changed or is_retried)):
+                    self._database.execute("UPDATE files SET scan = ? WHERE id = ?", [scan, file_id])
+                    continue
+            signatures.append(signature if isinstance(item, Path) else None)
+            yield item
 
     def _mark_named_file(self, path: Path, signature: str | None) -> str | None:
         """A file is read again if --data no longer names it, because it may then need an approval."""
@@ -233,6 +235,7 @@ def _index_contract(candidate: Candidate) -> _IndexedContract:
 
 def get_signature(path: bytes, resolve_directory: Callable[[bytes], bytes] = os.path.realpath) -> str:
     """Includes the real location, because a file keeps its status when its directory is moved behind a link."""
+    record_access(os.fsdecode(path))
     try:
         status, location = storage.get_status(path), resolve_directory(path.rpartition(b"/")[0])
         if stat.S_ISLNK(status.st_mode):

@@ -97,7 +97,7 @@ def _group_drafts(database: CorpusDatabase, objective: str, is_exhaustive: bool)
     _, ids, group_keys = groups[numpy.argsort(-groups[:, 0], kind="stable")].T
     query = "SELECT sketch FROM sketches WHERE contract = ?"
     sketches = (database.execute(query, [int(item)]).fetchone()[0] for item in ids)
-    indices, is_ambiguous = group_sketches(sketches, len(ids), database.directory, is_exhaustive)
+    indices, is_ambiguous = group_sketches(sketches, len(ids), database.path.parent, is_exhaustive)
     for index in numpy.flatnonzero(is_ambiguous | (ids[indices] != ids)):
         unit, group_key = group_keys[[indices[index], index]].tolist()
         yield group_key, unit, bool(is_ambiguous[index])

@@ -3,6 +3,7 @@
 import dataclasses
 import errno
 import os
+import posixpath
 import re
 import time
 from collections.abc import Container, Iterator, Sequence
@@ -139,7 +140,7 @@ class Walker:
             yield from [root] if root.matches else []
             if not root.problem and (visits_all_routes or root.real_path not in visited):
                 yield from self._list_children(root, [(False, self._root.name, self._root.is_symlink())], visited)
-                visited.add(_join_path(root.real_path, self._root.name))
+                visited.add(posixpath.join(root.real_path, self._root.name))
             return
         yield root
         pending = [] if root.problem else [root]
@@ -176,19 +177,19 @@ class Walker:
 
     def _may_cover_file(self, parent: Entry, name: str) -> bool:
         paths = {parent.route, parent.real_path, parent.earlier_path} - {""}
-        return bool(parent.covers) or any(self.matcher.match_path(_join_path(path, name)) for path in paths)
+        return bool(parent.covers) or any(self.matcher.match_path(posixpath.join(path, name)) for path in paths)
 
     def _list_children(
         self, parent: Entry, children: Sequence[tuple[bool, str, bool]], omitted_paths: Container[object]
     ) -> Iterator[Entry]:
         for is_directory, name, is_link in children:
-            location = _join_path(parent.real_path, name)
+            location = posixpath.join(parent.real_path, name)
             is_metadata = (METADATA_DIRECTORY if is_directory else METADATA_FILE).match(name)
             # A link in a recycle bin has been deleted or replaced, but its target has not.
             if is_metadata or (is_link and parent.is_retained) or (not is_directory and location in omitted_paths):
                 continue
             record_access(location)
-            entry = Entry(parent.path / name, _join_path(parent.route, name), location, is_directory, parent)
+            entry = Entry(parent.path / name, posixpath.join(parent.route, name), location, is_directory, parent)
             entry.covers, entry.is_retained, steps = set(parent.covers), parent.is_retained, [location]
             try:
                 if is_link:
@@ -202,11 +203,8 @@ class Walker:
                     entry.is_retained = not is_link
             except OSError as error:
                 entry.problem = describe_access_error(str(entry.path), error)
-            if (
-                is_link
-                and entry.covers
-                and any(is_inside(path, entry.real_path) for path in (location, self.real_root))
-            ):
+            origins = (location, self.real_root) if is_link and entry.covers else ()
+            if any(is_inside(path, entry.real_path) for path in origins):
                 # An excluded link to a parent directory does not withhold everything else in that directory.
                 entry.status, entry.is_directory = None, False
                 entry.problem = Problem(str(entry.path), "skipped", "it links to a parent directory")
@@ -223,7 +221,7 @@ class Walker:
             return
         entry.covers |= entry.matches
         name, parent = entry.route.rpartition("/")[2], entry.parent or entry
-        if parent.earlier_path and entry.real_path == _join_path(parent.real_path, name):  # Links can form a cycle.
+        if parent.earlier_path and entry.real_path == posixpath.join(parent.real_path, name):  # Links can form a cycle.
             entry.earlier_path = f"{parent.earlier_path}/{name}"
         for step in dict.fromkeys([*steps, entry.real_path]):
             identity = identities.compute_identity(step, status := storage.get_status(step))
@@ -259,10 +257,6 @@ def _get_skip_reason(path: str) -> str | None:
     if match and any(storage.is_present(f"{parent}/{match[1]}{suffix}") for suffix in (".htm", ".html")):
         return f"{name!r} holds the frames, headers and images of a saved web page"
     return None
-
-
-def _join_path(directory: str, name: str) -> str:
-    return f"{directory.rstrip('/')}/{name}"
 
 
 def _resolve_path(real_directory: str, path: str) -> tuple[str, list[str]]:

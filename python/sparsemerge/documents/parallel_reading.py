@@ -17,6 +17,7 @@ from typing import Any, TypeVar
 from tqdm import tqdm
 
 from sparsemerge.documents import storage
+from sparsemerge.documents.access_thread import iterate_in_access_thread
 from sparsemerge.documents.containers import check_member
 from sparsemerge.documents.contracts import Contract, has_records, list_members, read_file
 from sparsemerge.documents.extraction import Problem
@@ -30,6 +31,7 @@ FILES_PER_PROCESS, MAXIMUM_BUFFERED_BYTES = 32, 256 << 20
 FILE_TIMEOUT_SECONDS, REPLY_TIMEOUT_SECONDS, POLL_INTERVAL_SECONDS = 600, 60, 1
 # Each member of a larger archive is a job of its own.
 MAXIMUM_JOB_ARCHIVE_BYTES = 1 << 20
+RECORD_BATCH_SIZE = 16
 
 Result = TypeVar("Result")
 Files = Iterator[tuple[Path, Iterable[Result | Problem]]]
@@ -139,10 +141,10 @@ def read_files(
     process_count, iterator, buffered_bytes = count_cores(), iter(items), 0
     pending = collections.deque[_Job | Path | Problem]()
 
-    def convert_source(source: Source) -> Iterator[Result | Problem]:
-        return (item if isinstance(item, Problem) else convert(item) for item in read_file(source, filter_member))
+    def convert_results(results: Iterable[Contract | Problem]) -> Iterator[Result | Problem]:
+        return (item if isinstance(item, Problem) else convert(item) for item in results)
 
-    with contextlib.closing(_ReaderPool(convert_source)) as pool:
+    with contextlib.closing(_ReaderPool(lambda source: convert_results(read_file(source, filter_member)))) as pool:
         while True:
             first = pending[0] if pending else None
             is_waiting = isinstance(first, _Job) and first.result is None
@@ -167,9 +169,13 @@ def read_files(
                 case Problem() as problem:
                     yield Path(problem.location), [problem]
                 case Path() as path if has_records(path):
-                    yield path, tqdm(convert_source(Source(path)), unit=" records", disable=None, leave=False, delay=1)
+                    records = iterate_in_access_thread(
+                        read_file(Source(path), filter_member), RECORD_BATCH_SIZE, str(path)
+                    )
+                    yield path, tqdm(convert_results(records), unit=" records", disable=None, leave=False, delay=1)
                 case Path() as path:
-                    members = read_files(list_members(Source(path), filter_member), convert, filter_member)
+                    sources = iterate_in_access_thread(list_members(Source(path), filter_member), 1, str(path))
+                    members = read_files(sources, convert, filter_member)
                     yield path, itertools.chain.from_iterable(results for _, results in members)
                 case _Job(source, bytes(result)):
                     buffered_bytes -= len(result)

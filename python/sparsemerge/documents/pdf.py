@@ -3,7 +3,6 @@
 import collections
 import contextlib
 import ctypes
-import itertools
 import math
 import re
 import statistics
@@ -13,14 +12,14 @@ import numpy
 import pypdfium2
 from pypdfium2 import raw
 
-from sparsemerge.documents.extraction import Doubt, Extraction
+from sparsemerge.documents.extraction import REASONS, Doubt, Extraction
 from sparsemerge.documents.hyphenation import join_hyphenated_words
 from sparsemerge.documents.page_layout import Fragment, Page, order_lines, remove_running_lines
 from sparsemerge.documents.pdf_actual_text import remove_undisplayed_actual_text
-from sparsemerge.documents.pdf_forms import FlattenedForm, FormDocument, list_text_fields
+from sparsemerge.documents.pdf_annotations import Annotations, FormDocument
 from sparsemerge.documents.pdf_objects import PageObjects, PageText, call_for_each, read_for_each, rotate_boxes
-from sparsemerge.documents.pdf_redaction import classify_characters
 from sparsemerge.documents.pdf_spacing import CharacterSpacing, measure_character_spacing
+from sparsemerge.documents.pdf_visibility import classify_characters
 from sparsemerge.documents.symbol_fonts import decode_symbol
 
 SYMBOL_CODE = re.compile("[\uf020-\uf0ff]")
@@ -51,35 +50,20 @@ def extract_pdf_text(content: bytes, *, has_running_lines: bool = True) -> Extra
             return Extraction("", {"unsupported": "it is a dynamic XFA form; print it to PDF in Adobe Reader"})
         if count := document.count_attachments():
             omissions["partly unsupported"] = f"its {count} embedded files are not read; save each as a file"
-        for index in range(len(document)):
-            with contextlib.closing(document[index]) as pdf_page:
-                objects, text = _load_page(pdf_page)
-                hidden, reasons = classify_characters(pdf_page, objects, text)
-                if "covered" not in reasons.values() and _is_image_without_ocr(pdf_page, objects, text.text):
-                    words_on_images.update(re.findall(r"[^\W\d]+", text.text))
-                    if len(text.text) <= MAXIMUM_STAMP_LENGTH:
-                        scanned_indices.add(index)
-                hidden_count += len(hidden)
-                unmapped = _find_unmapped_characters(text) - hidden
-                unmapped_count += len(unmapped)
-                control_count = sum(not text.text[position].isprintable() for position in unmapped)
-                garbled = unmapped if control_count > MAXIMUM_CONTROL_SHARE * len(unmapped) else set()
-                spacing = measure_character_spacing(text)
-                ambiguous_count += len({position - 1 for position in spacing.ambiguous_spaces} - garbled - hidden)
-                pages.append(_read_page(pdf_page, text, spacing, direction := text.direction, garbled, hidden, reasons))
-                if not (fields := list_text_fields(pdf_page)):
-                    continue
-                form = FlattenedForm(pdf_page, fields)
-            with contextlib.closing(document[index]) as pdf_page:
-                objects, text = _load_page(pdf_page)
-                own, hidden, reasons = form.classify_characters(pdf_page, objects, text)
-                hidden_count += len(hidden - own)
-                spacing = measure_character_spacing(text)
-                ambiguous_count += len({position - 1 for position in spacing.ambiguous_spaces} - own - hidden)
-                values = _read_page(pdf_page, text, spacing, direction, own, hidden - own, reasons)
-                pages[-1].reasons |= values.reasons
-                for fragment in values.fragments:
-                    pages[-1].insert_fragment(fragment)
+        for index, (page, objects, text, states) in enumerate(_iterate_pages(document)):
+            if "covered" not in states and _is_image_without_ocr(page, objects, text.text):
+                words_on_images.update(re.findall(r"[^\W\d]+", text.text))
+                if len(text.text) <= MAXIMUM_STAMP_LENGTH:
+                    scanned_indices.add(index)
+            hidden_count += int((states == "hidden").sum())
+            errors = call_for_each(raw.FPDFText_HasUnicodeMapError, *text.create_arguments(text.glyph_indices))
+            unmapped = text.glyph_indices[(numpy.array(errors) == 1) & _select_read(states[text.glyph_indices])]
+            unmapped_count += len(unmapped)
+            if sum(not text.text[item].isprintable() for item in unmapped) > MAXIMUM_CONTROL_SHARE * len(unmapped):
+                states[unmapped] = "skipped"
+            spacing = measure_character_spacing(text)
+            ambiguous_count += int(_select_read(states[[item - 1 for item in spacing.ambiguous_spaces]]).sum())
+            pages.append(_read_page(page, objects, text, spacing, states))
     if unmapped_count:
         omissions["possibly garbled"] = f"{unmapped_count} characters have no Unicode value; run OCR on it"
     if ambiguous_count:
@@ -110,27 +94,29 @@ def read_characters(content: bytes) -> Iterator[tuple[str, dict[int, str]]]:
 
     The text omits the spaces that PDFium adds inside words.
     """
-    with contextlib.closing(pypdfium2.PdfDocument(content)) as document:
-        for page in document:
-            with contextlib.closing(page):
-                objects, text = _load_page(page)
-                indices = sorted(set(range(len(text.text))) - measure_character_spacing(text).inner_spaces)
-                hidden, reasons = classify_characters(page, objects, text)
-            reasons |= dict.fromkeys(hidden, "covered")
-            characters = "".join(text.text[index] for index in indices)
-            yield characters, {new_index: reasons[index] for new_index, index in enumerate(indices) if index in reasons}
+    with contextlib.closing(FormDocument(content)) as document:
+        for _, _, text, states in _iterate_pages(document):
+            indices = sorted(set(range(len(text.text))) - measure_character_spacing(text).inner_spaces)
+            reasons = {
+                index: state.replace("hidden", "covered") for index, state in enumerate(states[indices]) if state
+            }
+            yield "".join(text.text[index] for index in indices), reasons
 
 
-def _load_page(page: pypdfium2.PdfPage) -> tuple[PageObjects, PageText]:
-    remove_undisplayed_actual_text(page, objects := PageObjects(page))
-    text_page, direction = _load_upright_text(page)
-    return objects, PageText(text_page, _get_characters(text_page), direction)
+def _iterate_pages(document: FormDocument) -> Iterator[tuple[pypdfium2.PdfPage, PageObjects, PageText, numpy.ndarray]]:
+    """The last item is the result of classify_characters. A page is closed at the next iteration."""
+    for index in range(len(document)):
+        if (annotations := Annotations(page := document[index])).fields:
+            page.close()
+            page = document[index]
+        with contextlib.closing(page):
+            remove_undisplayed_actual_text(page, objects := PageObjects(page, annotations.first_object_index))
+            text = _load_upright_text(page)
+            yield page, objects, text, classify_characters(page, objects, text, annotations)
 
 
-def _find_unmapped_characters(text: PageText) -> set[int]:
-    """Returns the indices of the characters for which PDFium returns the font's own code."""
-    errors = call_for_each(raw.FPDFText_HasUnicodeMapError, *text.create_arguments(text.glyph_indices))
-    return set(text.glyph_indices[numpy.array(errors) == 1].tolist())
+def _select_read(states: numpy.ndarray) -> numpy.ndarray:
+    return (states != "hidden") & (states != "skipped")
 
 
 def _read_directions(text_page: pypdfium2.PdfTextPage, indices: list[int]) -> numpy.ndarray:
@@ -141,8 +127,8 @@ def _read_directions(text_page: pypdfium2.PdfTextPage, indices: list[int]) -> nu
     return (matrices[:, 0] + 1j * matrices[:, 1]) * signs
 
 
-def _load_upright_text(page: pypdfium2.PdfPage) -> tuple[pypdfium2.PdfTextPage, complex]:
-    """Returns the text and its direction. PDFium orders a line as it is displayed, so the page is rotated upright."""
+def _load_upright_text(page: pypdfium2.PdfPage) -> PageText:
+    """PDFium orders a line as it is displayed, so the page is rotated upright."""
     text_page = page.get_textpage()
     count = text_page.count_chars()
     indices = [index for index in range(0, count, count // 15 + 1) if not raw.FPDFText_IsGenerated(text_page, index)]
@@ -151,7 +137,7 @@ def _load_upright_text(page: pypdfium2.PdfPage) -> tuple[pypdfium2.PdfTextPage, 
     if page.get_rotation() != 90 * quarter_turns:
         page.set_rotation(90 * quarter_turns)
         text_page = page.get_textpage()
-    return text_page, 1j**quarter_turns
+    return PageText(text_page, _get_characters(text_page), 1j**quarter_turns)
 
 
 def _get_characters(text_page: pypdfium2.PdfTextPage) -> str:
@@ -182,61 +168,38 @@ def _is_image_without_ocr(page: pypdfium2.PdfPage, objects: PageObjects, text: s
 
 
 def _read_page(
-    page: pypdfium2.PdfPage,
-    text: PageText,
-    spacing: CharacterSpacing,
-    direction: complex,
-    skipped_indices: set[int],
-    hidden_indices: set[int],
-    reasons: dict[int, str],
+    page: pypdfium2.PdfPage, objects: PageObjects, text: PageText, spacing: CharacterSpacing, states: numpy.ndarray
 ) -> Page:
-    """Omits the characters of both sets. Those of `hidden_indices` still occupy their width in a line."""
-    text = _blank_characters(text, skipped_indices)
-    spans = dict(_split_fragments(_blank_characters(text, hidden_indices), spacing, direction))
-    if hidden_indices:
-        spans = dict(_join_fragments(spans, dict(_split_fragments(text, spacing, direction))))
-    bounds = Fragment("", *rotate_boxes(numpy.array(page.get_bbox()), direction).tolist())
-    fragments = [item for item in spans.values() if item.shares_column(bounds) and bounds.shares_row(item)]
-    fragment_reasons = collections.defaultdict[Fragment, set[str]](set)
-    for span, fragment in spans.items() if reasons else ():
-        fragment_reasons[fragment] |= {reasons[index] for index in reasons.keys() & span if text.text[index] != " "}
-    return Page(bounds, fragments, fragment_reasons)
+    """An omitted character occupies its width in a line, so that it is no gap between columns."""
+    bounds = Fragment("", *rotate_boxes(numpy.array(page.get_bbox()), text.direction).tolist())
+    result, characters = Page(bounds, [], collections.defaultdict(set)), list(text.text.translate(HYPHEN_MARKS))
+    for index in (~_select_read(states)).nonzero()[0].tolist():
+        characters[index] = " "
+    for index in spacing.inner_spaces:
+        characters[index] = ""
+    field_indices = set(text.glyph_indices[objects.select_annotation_glyphs(text)].tolist())
+    for span, box in _split_fragments(text, spacing):
+        content = " ".join("".join(characters[span]).split())
+        fragment = Fragment(content.encode("utf-16", "surrogatepass").decode("utf-16", "replace"), *box)
+        if content and fragment.shares_column(bounds) and bounds.shares_row(fragment):
+            (result.insert_fragment if span.start in field_indices else result.fragments.append)(fragment)
+            result.reasons[fragment] |= REASONS.keys() & states[span].tolist()
+    return result
 
 
-def _blank_characters(text: PageText, indices: set[int]) -> PageText:
-    if not indices:
-        return text
-    characters = (" " if index in indices else item for index, item in enumerate(text.text))
-    return PageText(text.text_page, "".join(characters), text.direction)
-
-
-def _join_fragments(
-    visible_spans: dict[range, Fragment], complete_spans: dict[range, Fragment]
-) -> Iterator[tuple[range, Fragment]]:
-    """Joins the `visible_spans` inside each of `complete_spans`, so that hidden text is no gap between columns."""
-    owners = {index: span for span in complete_spans for index in span}
-    for owner, group in itertools.groupby(visible_spans, lambda span: owners.get(span.start, span)):
-        spans = list(group)
-        texts, lefts, bottoms, rights, tops = zip(*(visible_spans[span] for span in spans), strict=True)
-        if complete := complete_spans.get(owner):
-            lefts, rights = (*lefts, complete.left), (*rights, complete.right)
-        fragment = Fragment(" ".join(texts), min(lefts), min(bottoms), max(rights), max(tops))
-        yield range(spans[0].start, spans[-1].stop), fragment
-
-
-def _split_fragments(text: PageText, spacing: CharacterSpacing, direction: complex) -> Iterator[tuple[range, Fragment]]:
-    """Splits lines at wide gaps, and yields each part with its character indices.
+def _split_fragments(text: PageText, spacing: CharacterSpacing) -> Iterator[tuple[slice, list[float]]]:
+    """Splits lines at wide gaps, and yields the character indices and the box of each part.
 
     Lines in another direction are watermarks or stamps in the margin, and are skipped.
     """
     if not len(text.starts):
         return
-    start_boxes, end_boxes = rotate_boxes(text.start_boxes, direction), rotate_boxes(text.end_boxes, direction)
+    start_boxes, end_boxes = (rotate_boxes(boxes, text.direction) for boxes in (text.start_boxes, text.end_boxes))
     lines = text.line_indices[text.starts]
     is_boundary = numpy.ones(len(lines) + 1, bool)
     is_boundary[1:-1] = lines[1:] != lines[:-1]
     first_words, lines = is_boundary[:-1].nonzero()[0], is_boundary[:-1].cumsum() - 1
-    skews = abs(numpy.angle(_read_directions(text.text_page, text.starts[first_words].tolist()) / direction))
+    skews = abs(numpy.angle(_read_directions(text.text_page, text.starts[first_words].tolist()) / text.direction))
     gap_limits = MINIMUM_FRAGMENT_GAP * (start_boxes[first_words, 3] - start_boxes[first_words, 1])
     # The spacing is added on both sides of a space.
     expansions = 2 * numpy.maximum(spacing.widths[text.ends[:-1]], spacing.widths[text.starts[1:]])
@@ -246,10 +209,4 @@ def _split_fragments(text: PageText, spacing: CharacterSpacing, direction: compl
     is_first, is_last = is_boundary[:-1] & is_upright, is_boundary[1:] & is_upright
     first, last = start_boxes[is_first], end_boxes[is_last]
     boxes = numpy.hstack([numpy.minimum(first, last)[:, :2], numpy.maximum(first, last)[:, 2:]]).tolist()
-    for start, end, box in zip(text.starts[is_first].tolist(), text.ends[is_last].tolist(), boxes, strict=True):
-        content = text.text[start : end + 1]
-        if spacing.inner_spaces:
-            content = "".join(item for index, item in enumerate(content, start) if index not in spacing.inner_spaces)
-        content = " ".join(content.translate(HYPHEN_MARKS).split())
-        content = content.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
-        yield range(start, end + 1), Fragment(content, *box)
+    yield from zip(map(slice, text.starts[is_first].tolist(), (text.ends[is_last] + 1).tolist()), boxes, strict=True)

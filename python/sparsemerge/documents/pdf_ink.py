@@ -6,8 +6,7 @@ from pypdfium2 import PdfPage, raw
 from scipy.spatial import KDTree
 
 from sparsemerge.documents.extraction import MINIMUM_CONTRAST
-from sparsemerge.documents.pdf_objects import PageObjects, PageText, call_for_each, rotate_boxes
-from sparsemerge.documents.pdf_visibility import CHECK_BOX_CODES
+from sparsemerge.documents.pdf_objects import CHECK_BOX_CODES, PageObjects, PageText, call_for_each, rotate_boxes
 
 # The band that a strike crosses, in units of the font size above the baseline. Underlines and borders are outside.
 BAND_ELEVATIONS = numpy.array([0.1, 0.55])

@@ -6,6 +6,7 @@ A box is a row of left, bottom, right and top, in points.
 import ctypes
 import functools
 import itertools
+import math
 from collections.abc import Iterable
 from typing import Any
 
@@ -20,6 +21,8 @@ MAXIMUM_CLIPPED_MARGIN = 1
 # In units of the font size. A glyph above MAXIMUM_GLYPH_HEIGHT shows that a Type 3 font states too small a size.
 CAPITAL_HEIGHT, MAXIMUM_GLYPH_HEIGHT = 0.75, 1.2
 OUTWARD = numpy.array([-1, -1, 1, 1])
+# A shape on a check box or a radio button selects it, and is read as text.
+CHECK_BOX_CODES = [ord(character) for character in "☐□◻❏❐❑❒○◯❍"]
 IS_SPACE = numpy.array([chr(code).isspace() for code in range(0x3002)])
 
 
@@ -65,12 +68,6 @@ def has_overlap(boxes: ndarray, box: Iterable[float]) -> ndarray:
     return (boxes[:, 0] <= right) & (boxes[:, 1] <= top) & (boxes[:, -2] >= left) & (boxes[:, -1] >= bottom)
 
 
-def get_annotation_name(annotation: raw.FPDF_ANNOTATION, key: bytes) -> str:
-    """Returns the short name or string at `key`, or ""."""
-    raw.FPDFAnnot_GetStringValue(annotation, key, buffer := (ctypes.c_ushort * 32)(), ctypes.sizeof(buffer))
-    return bytes(buffer).decode("utf-16-le", "replace").rstrip("\0")
-
-
 def rotate_boxes(boxes: ndarray, direction: complex) -> ndarray:
     """Returns the boxes in coordinates in which `direction` points to the right."""
     return boxes if direction == 1 else rotate_boxes(boxes[..., [1, 2, 3, 0]] * [1, -1, 1, -1], direction / 1j)
@@ -106,17 +103,8 @@ class PageText:
     @functools.cached_property
     def glyph_boxes(self) -> ndarray:
         """The tight box of each of `glyph_indices`."""
-        return self.read_glyph_boxes(self.glyph_indices)
-
-    def read_glyph_boxes(self, indices: ndarray) -> ndarray:
-        """Returns tight boxes."""
-        boxes = read_for_each(raw.FPDFText_GetCharBox, "f8", 4, *self.create_arguments(indices))
+        boxes = read_for_each(raw.FPDFText_GetCharBox, "f8", 4, *self.create_arguments(self.glyph_indices))
         return boxes[:, [0, 2, 1, 3]]
-
-    @functools.cached_property
-    def is_alphanumeric(self) -> ndarray:
-        """Whether each of `glyph_indices` is a letter or digit."""
-        return numpy.array([self.text[index].isalnum() for index in self.glyph_indices.tolist()], bool)
 
     @functools.cached_property
     def font_metrics(self) -> tuple[ndarray, ndarray]:
@@ -142,7 +130,8 @@ class PageText:
 class PageObjects:
     """The objects of a page in drawing order, with each form replaced by its content."""
 
-    def __init__(self, page: pypdfium2.PdfPage) -> None:
+    def __init__(self, page: pypdfium2.PdfPage, first_annotation_index: float = math.inf) -> None:
+        self._first_annotation_index = first_annotation_index
         self.addresses: list[int] = []
         self.handles: list[Any] = []
         self._modes: list[ndarray] = []
@@ -182,6 +171,12 @@ class PageObjects:
         indices = dict(zip(self.addresses, itertools.count()))
         addresses = call_for_each(raw.FPDFText_GetTextObject, *text.create_arguments(text.glyph_indices))
         return numpy.array([indices.get(address, -1) for address in addresses])
+
+    def select_annotation_glyphs(self, text: PageText) -> ndarray:
+        """Reports which of `text.glyph_indices` belong to a flattened annotation."""
+        if self._first_annotation_index >= len(self.handles):
+            return numpy.zeros(len(text.glyph_indices), bool)
+        return self.find_owners(text) >= self._first_annotation_index
 
     def select_clipped(self) -> ndarray:
         """Reports which objects outside forms extend beyond a clipping path, or have one that is no rectangle."""

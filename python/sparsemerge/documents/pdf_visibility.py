@@ -1,4 +1,4 @@
-"""Finds the glyphs that leave no mark on a PDF page, by rendering the page with and without them."""
+"""Finds the hidden and the doubtful glyphs of a PDF page, by rendering the page with and without them."""
 
 import collections
 import ctypes
@@ -10,8 +10,11 @@ from numpy import ndarray
 from pypdfium2 import raw
 from scipy.spatial import KDTree
 
-from sparsemerge.documents.extraction import MINIMUM_CONTRAST
+from sparsemerge.documents.extraction import MAXIMUM_TINY_POINTS, MINIMUM_CONTRAST
+from sparsemerge.documents.pdf_annotations import Annotations
+from sparsemerge.documents.pdf_ink import select_crossed_glyphs
 from sparsemerge.documents.pdf_objects import (
+    CHECK_BOX_CODES,
     OUTWARD,
     PageObjects,
     PageText,
@@ -24,8 +27,6 @@ from sparsemerge.documents.pdf_objects import (
 MINIMUM_COVER_SIZE = 3
 MAXIMUM_BORDER_SEGMENTS = 8
 SHAPE_CODES = [ord(character) for character in "\N{FULL BLOCK}\N{BLACK SQUARE}\N{BLACK CIRCLE}"]
-# A shape on a check box or a radio button selects it, and is read as text.
-CHECK_BOX_CODES = [ord(character) for character in "☐□◻❏❐❑❒○◯❍"]
 RENDERED_SIZE_PIXELS = 1600
 # The sampled positions along each side of a glyph's box.
 SAMPLE_POSITIONS = (numpy.arange(10) + 0.5) / 10
@@ -34,11 +35,42 @@ MAXIMUM_DARK_LEVEL = 80
 MAXIMUM_EDGE_EXTENT = 0.3
 # Text that overlaps more text objects than this counts as invisible.
 MAXIMUM_GROUP_COUNT = 8
-# Of a shape and a text object, in one array.
-MAXIMUM_PAIR_COUNT = 1 << 20
+# In points.
+MAXIMUM_TINY_LINE_HEIGHT = 1.25 * MAXIMUM_TINY_POINTS
 
 
-def select_invisible_glyphs(
+def classify_characters(
+    page: pypdfium2.PdfPage, objects: PageObjects, text: PageText, annotations: Annotations
+) -> ndarray:
+    """Returns for each character "hidden", "skipped" if it is of a comment, the reason of a doubt, or ""."""
+    states = numpy.full(len(text.text), "", "U7")
+    if not len(text.glyph_indices):
+        return states
+    annotation_boxes = numpy.array([*annotations.fields, *annotations.pens, *annotations.comments]).reshape(-1, 4)
+    is_hidden, is_in_image, is_edge = _select_invisible_glyphs(page, objects, text, annotation_boxes)
+    is_hidden = is_hidden | text.select_glyphs(annotations.deletions)
+    if (numpy.vstack([text.start_boxes, text.end_boxes]) * OUTWARD > page.get_bbox() * OUTWARD).any():
+        is_hidden |= ~text.select_glyphs([page.get_bbox()])
+    if _is_tiny(text.start_boxes).any() or _is_tiny(text.end_boxes).any():
+        is_hidden |= _is_tiny(text.read_line_boxes(text.glyph_indices))
+    is_annotation = objects.select_annotation_glyphs(text)
+    is_hidden |= is_annotation & text.select_glyphs(annotations.comments)
+    is_crossed = select_crossed_glyphs(page, objects, text, ~is_hidden & ~is_in_image)
+    states[text.glyph_indices[is_crossed | is_edge | text.select_glyphs(annotations.undrawn_pens)]] = "ink"
+    if is_in_image.any():
+        is_undrawn = objects.render_modes[objects.find_owners(text)] == raw.FPDF_TEXTRENDERMODE_INVISIBLE
+        states[text.glyph_indices[is_in_image]] = numpy.where(is_undrawn[is_in_image], "ocr", "covered")
+    states[text.glyph_indices[is_hidden]] = "hidden"
+    states[text.glyph_indices[is_annotation & ~text.select_glyphs(annotations.fields)]] = "skipped"
+    return states
+
+
+def _is_tiny(boxes: ndarray) -> ndarray:
+    sizes = (boxes[:, 2:] - boxes[:, :2]).max(axis=1)
+    return (sizes > 0) & (sizes <= MAXIMUM_TINY_LINE_HEIGHT)
+
+
+def _select_invisible_glyphs(
     page: pypdfium2.PdfPage, objects: PageObjects, text: PageText, annotation_boxes: ndarray
 ) -> tuple[ndarray, ndarray, ndarray]:
     """Reports which of `text.glyph_indices` are covered, clipped, not drawn, or have the color of their background.
@@ -49,34 +81,31 @@ def select_invisible_glyphs(
     is_invisible = numpy.zeros(len(text.glyph_indices), bool)
     is_shape = _select_overlapping_shapes(objects, text)
     is_cover, is_background = _select_covers(objects) | is_shape, ~objects.is_text | is_shape
-    if not len(is_invisible) or not (is_candidate := _select_candidates(objects, is_cover, annotation_boxes)).any():
+    if not (is_candidate := _select_candidates(objects, is_cover, annotation_boxes)).any():
         return is_invisible, is_invisible, is_invisible
     owners = objects.find_owners(text)
     is_tested = (owners >= 0) & is_candidate[owners]
     is_undrawn = objects.render_modes[owners] == raw.FPDF_TEXTRENDERMODE_INVISIBLE
 
-    def render_objects(is_drawn: ndarray) -> ndarray:
-        call_for_each(raw.FPDFPageObj_SetIsActive, objects.handles, is_drawn.tolist())
-        return render_page(page)
-
     def average_over_word(values: ndarray) -> ndarray:
         words = text.is_boundary[:-1].cumsum()
         return numpy.bincount(words, values)[words] / numpy.bincount(words)[words]
 
-    background = sample_pixels(page, render_objects(is_background), text.glyph_boxes[is_tested])
+    background = _sample_pixels(page, objects, is_background, text.glyph_boxes[is_tested])
     groups = _separate_overlapping_objects(text.glyph_boxes[is_tested], owners[is_tested], len(is_candidate))
     extents = numpy.where(is_tested, 0.0, 1.0)
     for group in numpy.unique(groups[owners[is_tested & ~is_undrawn]])[:MAXIMUM_GROUP_COUNT]:
         is_member = is_tested & (groups[owners] == group)
         is_drawn = is_background.copy()
         is_drawn[owners[is_member]] = True
-        foreground = sample_pixels(page, render_objects(is_drawn), text.glyph_boxes[is_member])
+        foreground = _sample_pixels(page, objects, is_drawn, text.glyph_boxes[is_member])
         changes = abs(foreground - background[:, is_member[is_tested]])
         is_marked = changes.max(axis=0) >= MINIMUM_CONTRAST
         extents[is_member] = numpy.minimum(is_marked.any(axis=1).mean(axis=1), is_marked.any(axis=2).mean(axis=1))
+    is_alphanumeric = numpy.array([text.text[index].isalnum() for index in text.glyph_indices.tolist()])
     # A glyph that only protrudes from a cover is hidden with the rest of its word.
-    is_invisible = (extents == 0) | ((extents < 0.6) & (average_over_word((extents == 0) & text.is_alphanumeric) > 0))
-    is_edge = (extents <= MAXIMUM_EDGE_EXTENT) & ~is_invisible & text.is_alphanumeric
+    is_invisible = (extents == 0) | ((extents < 0.6) & (average_over_word((extents == 0) & is_alphanumeric) > 0))
+    is_edge = (extents <= MAXIMUM_EDGE_EXTENT) & ~is_invisible & is_alphanumeric
     if (is_edge := is_edge & (average_over_word(is_edge) > 0.5)).any():
         is_edge &= ~objects.select_clipped()[owners]  # Some printer drivers draw a line in several clipped parts.
     # OCR text is not drawn, or precedes its image. It is invisible only where that image is blank.
@@ -127,20 +156,15 @@ def _select_candidates(objects: PageObjects, is_cover: ndarray, annotation_boxes
     modes = objects.render_modes
     is_candidate |= (modes != raw.FPDF_TEXTRENDERMODE_FILL) & (modes != raw.FPDF_TEXTRENDERMODE_FILL_STROKE)
     is_candidate[[owner for owner, mark in zip(*objects.marks, strict=True) if _is_layer(mark)]] = True
-    fill_modes = read_for_each(raw.FPDFPath_GetDrawMode, "i4", 2, objects.select_handles(is_cover))[:, 0]
-    (cover_indices,), (text_indices,) = is_cover.nonzero(), (objects.is_text & ~is_candidate).nonzero()
-    is_opaque = (fill_modes != 0) & (colors[3, cover_indices] == 255)
-    batch_size = MAXIMUM_PAIR_COUNT // (len(text_indices) + 1) + 1
-    for start in range(0, len(cover_indices), batch_size):
-        batch = slice(start, start + batch_size)
-        areas, boxes = objects.boxes[cover_indices[batch]] - OUTWARD, objects.boxes[text_indices]
-        is_touching = (boxes[:, :2] <= areas[:, None, 2:]) & (boxes[:, 2:] >= areas[:, None, :2])
-        rows, columns = (is_touching[..., 0] & is_touching[..., 1]).nonzero()
-        covers, texts = cover_indices[batch][rows], text_indices[columns]
-        has_contrast = abs(colors[:3, texts] - colors[:3, covers]).max(axis=0, initial=0) >= MINIMUM_CONTRAST
-        is_candidate[texts[~(is_opaque[batch][rows] & (covers < texts) & has_contrast)]] = True
+    is_opaque = is_cover & (colors[3] == 255)
+    is_opaque[is_opaque] = read_for_each(raw.FPDFPath_GetDrawMode, "i4", 2, objects.select_handles(is_opaque))[:, 0]
+    boxes = objects.boxes[text_indices := (objects.is_text & ~is_candidate).nonzero()[0]]
+    for index in is_cover.nonzero()[0]:
+        if len(texts := text_indices[has_overlap(boxes, objects.boxes[index] - OUTWARD)]):
+            has_contrast = abs(colors[:3, texts] - colors[:3, [index]]).max(axis=0) >= MINIMUM_CONTRAST
+            is_candidate[texts] |= ~(is_opaque[index] & (index < texts) & has_contrast)
     for box in annotation_boxes:
-        is_candidate[text_indices] |= has_overlap(objects.boxes[text_indices], box)
+        is_candidate[text_indices] |= has_overlap(boxes, box)
     return is_candidate & objects.is_text
 
 
@@ -167,14 +191,11 @@ def _separate_overlapping_objects(boxes: ndarray, owners: ndarray, object_count:
     return groups
 
 
-def render_page(page: pypdfium2.PdfPage) -> ndarray:
-    """Returns the levels [row, column, channel] of the unrotated page with its annotations, from the bottom row."""
+def _sample_pixels(page: pypdfium2.PdfPage, objects: PageObjects, is_drawn: ndarray, boxes: ndarray) -> ndarray:
+    """Renders annotations and `is_drawn`. Returns the levels [channel, box, row, column] of a grid in each box."""
+    call_for_each(raw.FPDFPageObj_SetIsActive, objects.handles, is_drawn.tolist())
     bitmap = page.render(scale=RENDERED_SIZE_PIXELS / max(page.get_size()))
-    return numpy.rot90(bitmap.to_numpy(), page.get_rotation() // 90)[::-1]
-
-
-def sample_pixels(page: pypdfium2.PdfPage, pixels: ndarray, boxes: ndarray) -> ndarray:
-    """Returns the levels [channel, box, row, column] of a grid in each box. `pixels` is a result of render_page."""
+    pixels = numpy.rot90(bitmap.to_numpy(), page.get_rotation() // 90)[::-1]
     page_box = numpy.array(page.get_bbox())
     size = numpy.array(pixels.shape[1::-1])
     points = boxes[:, None, :2] + (boxes[:, None, 2:] - boxes[:, None, :2]) * SAMPLE_POSITIONS[:, None]

@@ -27,7 +27,7 @@ from sparsemerge.documents.quarantine import check_quarantine, load_approved_key
 from sparsemerge.documents.sources import Source
 from sparsemerge.documents.text_matcher import TextMatcher
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.redaction import is_redaction_line, load_redactor
+from sparsemerge.redaction.settings import is_redaction_line, load_redactor
 
 logger = logging.getLogger(__name__)
 
@@ -83,10 +83,10 @@ class Selection:
     @functools.cached_property
     def _walkers(self) -> list[Walker]:
         """With several roots, as from a shell's wildcard, a pattern can match a root itself."""
-        parents = (
-            [os.path.commonpath([os.path.realpath(root.parent) for root in self._roots])] if self._roots[1:] else []
-        )
-        return [Walker(root, self.exclusions, self._directory, not self._is_review, parents) for root in self._roots]
+        real_parents = (os.path.realpath(root.parent) for root in self._roots)
+        parents = [os.path.commonpath(list(real_parents))] if self._roots[1:] else []
+        walkers = (Walker(root, self.exclusions, self._directory, not self._is_review, parents) for root in self._roots)
+        return call_in_access_thread(lambda: list(walkers))
 
     @functools.cached_property
     def _texts(self) -> dict[tuple[Exclusion, int], ExcludedText]:

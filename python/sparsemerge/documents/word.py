@@ -1,7 +1,6 @@
 """Reads a .docx file. Its markup says what is hidden or deleted, and LibreOffice shows what a drawing covers."""
 
 import functools
-import itertools
 import re
 from collections.abc import Iterable
 
@@ -10,7 +9,7 @@ from lxml import etree
 from sparsemerge.documents.extraction import Doubt, Extraction, describe_hidden_text, parse_opaque_color
 from sparsemerge.documents.package import Package, W, compile_xpath, get_value, remove_elements
 from sparsemerge.documents.symbol_fonts import decode_symbol, decode_symbols
-from sparsemerge.documents.word_layout import CONTAINERS, Layout
+from sparsemerge.documents.word_layout import IS_CLIPPING, Containers, list_layout_doubts
 from sparsemerge.documents.word_numbering import Numbering
 from sparsemerge.documents.word_properties import (
     FALSE_VALUES,
@@ -48,19 +47,19 @@ IS_NUMBER_CELL = compile_xpath(
 ENDS_EMPTY_FIELD = compile_xpath("(. | ../following-sibling::*[w:t or w:fldChar][1]/*)/@w:fldCharType = 'end'")
 # These fields store a value as their result, but display nothing.
 UNDISPLAYED_FIELD = re.compile(r"\s*(SET|ASK)\s", re.IGNORECASE)
-FIELD_MARKER_TYPES = compile_xpath(
-    "//w:fldChar[not(ancestor::w:del | ancestor::w:moveFrom | ancestor::w:rt | ancestor::w:tr/w:trPr/w:del"
-    " | ancestor::w:tc/w:tcPr/w:vMerge[not(@w:val = 'restart')])]/@w:fldCharType"
-)
 DIAGRAM_ID = etree.XPath("string(@*[local-name() = 'dm'])")
 
 
 class WordReader:
-    """Converts the elements of one document to text. `hidden_count` characters were removed before."""
+    """Converts the elements of one document to text. `hidden_count` characters were removed before.
 
-    def __init__(self, package: Package, hidden_count: int = 0) -> None:
-        self._hidden_count, self._needs_layout, self._has_hiding_table_style = hidden_count, False, False
-        self._package = package
+    With `closes_fields`, each paragraph ends the open fields, because some writers omit the end of a field.
+    """
+
+    def __init__(self, package: Package, hidden_count: int = 0, closes_fields: bool = False) -> None:
+        self._package, self._hidden_count, self._closes_fields = package, hidden_count, closes_fields
+        self._needs_layout, self._is_doubtful, self._containers = False, closes_fields, Containers()
+        self._create_second_reader = functools.partial(WordReader, package, hidden_count, closes_fields=True)
         documents = package.parse_related_parts("", "officeDocument")
         if [root.tag for root in documents.values()] != [f"{W}document"]:
             raise ValueError("it is a ZIP archive without a Word or OpenDocument text")
@@ -68,8 +67,6 @@ class WordReader:
         drawings = HIDDEN_DRAWINGS(self._root)
         self._hidden_count += sum(len(text) for drawing in drawings for text in drawing.itertext(f"{W}t"))
         remove_elements(self._root, drawings)
-        self._container_indices = {element: index for index, element in enumerate(CONTAINERS(self._root))}
-        self._render_layout = functools.cache(functools.partial(Layout, package, self._name, self._root))
         self._numbering, self._styles = Numbering(package, self._name), Styles(self._parse_part("styles"))
         self._defaults = self._styles.defaults
         for background in self._root.iterfind(f"{W}background"):
@@ -81,7 +78,6 @@ class WordReader:
         self._instructions: list[str] = []
         self._result_depths: list[int] = []  # The number of enclosing instructions of each open field result.
         self._selected_entry = ""
-        self._has_balanced_fields = functools.cache(_has_balanced_fields)
         # The text of a drop cap or before a deleted paragraph mark, which belongs to the next paragraph.
         self._pending_text = ""
         self._omitted_runs: list[str] = []  # Those that LibreOffice draws, with a strike or illegibly.
@@ -92,13 +88,17 @@ class WordReader:
         for kind in ("footnote", "endnote"):
             notes = {(kind, note.get(f"{W}id")): note for note in self._parse_part(f"{kind}s")}
             text += self._read_elements([notes[key] for key in notes if key in self._note_references], self._defaults)
-        needs_layout = self._needs_layout and text
-        doubts = self._render_layout(original).list_doubts("".join(self._omitted_runs)) if needs_layout else ()
-        doubts += (Doubt("markup"),) * self._has_hiding_table_style
+        if self._instructions:
+            return self._create_second_reader().extract_text(original)
+        doubts = []
+        if text and (self._needs_layout or self._containers):
+            omitted_text = "".join(self._omitted_runs)
+            doubts = list_layout_doubts(self._package, self._name, self._root, original, self._containers, omitted_text)
+        doubts += [Doubt("markup")] * self._is_doubtful
         omissions = describe_hidden_text(self._hidden_count)
         if FIGURES(self._root, width_points=280 if text else 0):  # Narrower pictures are usually logos or signatures.
             omissions["partly unsupported" if text else "scanned"] = "any text in its pictures or objects needs OCR"
-        return Extraction("\n".join(filter(None, map(str.strip, text.split("\n")))), omissions, doubts=doubts)
+        return Extraction("\n".join(filter(None, map(str.strip, text.split("\n")))), omissions, doubts=tuple(doubts))
 
     def _parse_part(self, kind: str) -> etree._Element:
         return next(iter(self._package.parse_related_parts(self._name, kind).values()), etree.Element(kind))
@@ -107,26 +107,18 @@ class WordReader:
         return "".join([self._read_element(item, properties) for item in elements if item.tag not in SKIPPED_TAGS])
 
     def _read_container(self, element: etree._Element, properties: Properties) -> str:
-        text = self._read_elements(element, self._styles.resolve_properties(element, properties))
-        return self._remove_overflow(element, text)
-
-    def _remove_overflow(self, element: etree._Element, text: str) -> str:
-        visible_text = text
-        if element in self._container_indices and text.strip():
-            self._needs_layout = True
-            visible_text = self._render_layout(None).remove_overflow(text, self._container_indices[element])
-        self._hidden_count += len(text) - len(visible_text)
-        return visible_text
+        read_content = self._read_paragraph if element.tag.endswith("}p") else self._read_elements
+        text = read_content(element, self._styles.resolve_properties(element, properties))
+        if element.tag != f"{W}r" and text.strip() and IS_CLIPPING(element):
+            self._containers[element] = " ".join(text.split())
+        return text
 
     def _read_element(self, element: etree._Element, properties: Properties) -> str:
         match name := element.tag.rpartition("}")[2]:
-            case "r" | "tbl" | "txbxContent":
+            case "r" | "p" | "tbl" | "txbxContent":
                 return self._read_container(element, properties)
             case "t":
                 return self._filter_text(decode_symbols(properties.get("rFonts", ""), element.text or ""), properties)
-            case "p":
-                text = self._read_paragraph(element, self._styles.resolve_properties(element, properties))
-                return self._remove_overflow(element, text)
             case "tr":
                 if element.find(f"{W}trPr/{W}del") is not None:
                     return ""
@@ -195,10 +187,8 @@ class WordReader:
         is_label_hidden = label and self._styles.is_label_hidden(paragraph, properties, level)
         text, self._pending_text = self._pending_text, ""
         text += WORD_BOUNDARY.sub(" ", self._read_elements(paragraph, properties)).replace("\0", "")
-        if (self._instructions or self._result_depths) and not self._has_balanced_fields(
-            paragraph.getroottree().getroot()
-        ):
-            self._instructions, self._result_depths = [], []  # Some writers omit the end of a field.
+        if self._closes_fields:
+            self._instructions, self._result_depths = [], []
         if (is_deleted or IS_DROP_CAP(paragraph)) and next(paragraph.itersiblings(f"{W}p"), None) is not None:
             text, self._pending_text = "", text
         if not text.strip() and not (label.strip("-") and IS_NUMBER_CELL(paragraph)):
@@ -222,14 +212,8 @@ class WordReader:
                 self._needs_layout |= not is_hidden
             # The cells to which each region applies are not determined.
             for region in self._styles.list_region_styles(properties.get("tblStyle", "")):
-                self._has_hiding_table_style |= is_marked_hidden(region) or is_tiny(region) or lacks_contrast(region)
+                self._is_doubtful |= is_marked_hidden(region) or is_tiny(region) or lacks_contrast(region)
                 self._needs_layout |= lacks_contrast(region | properties) or lacks_contrast(properties | region)
         self._hidden_count += len(text) * is_hidden
         self._omitted_runs += [text] * (is_hidden and properties.get("vanish", "0") in FALSE_VALUES)
         return "" if is_hidden else text
-
-
-def _has_balanced_fields(root: etree._Element) -> bool:
-    """Reports whether each field in the part has a begin and an end, without those that WordReader skips."""
-    depths = [0, *itertools.accumulate((kind == "begin") - (kind == "end") for kind in FIELD_MARKER_TYPES(root))]
-    return min(depths) == depths[-1] == 0
