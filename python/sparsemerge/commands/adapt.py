@@ -84,7 +84,3 @@ def run_adaptation() -> None:
 def main() -> None:
     """The console script."""
     run_entry_point(run_adaptation)
-
-
-if __name__ == "__main__":
-    main()

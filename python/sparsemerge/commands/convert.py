@@ -67,7 +67,3 @@ def run_conversion() -> None:
 def main() -> None:
     """The console script."""
     run_entry_point(run_conversion)
-
-
-if __name__ == "__main__":
-    main()

@@ -42,7 +42,7 @@ from sparsemerge.training.run_record import RunRecord
 from sparsemerge.training.saved_adapter import load_saved_trainer, read_plain_values
 from sparsemerge.training.settings import list_record_kinds
 
-logger = logging.getLogger("sparsemerge.commands.evaluate")
+logger = logging.getLogger(__name__)
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -213,7 +213,3 @@ def run_evaluation() -> None:
 def main() -> None:
     """The console script."""
     run_entry_point(run_evaluation)
-
-
-if __name__ == "__main__":
-    main()

@@ -121,7 +121,3 @@ def run_measurement() -> None:
 def main() -> None:
     """The console script."""
     run_entry_point(run_measurement)
-
-
-if __name__ == "__main__":
-    main()

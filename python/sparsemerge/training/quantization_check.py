@@ -12,7 +12,7 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.fingerprints import list_quantized_modules
 from sparsemerge.training.models import keep_quantized_layers_differentiable, load_checkpoint
 from sparsemerge.training.precision import predict_in_float32
-from sparsemerge.training.predictions import Predictions, compute_predictions, disable_dropout
+from sparsemerge.training.predictions import compute_predictions, disable_adapter, disable_dropout
 
 logger = logging.getLogger(__name__)
 
@@ -30,7 +30,9 @@ def check_quantization(model: Any, tokens: torch.Tensor, base_model: str, revisi
     if "quantization_config" in config and model.name_or_path == base_model:  # The export has these weights too.
         return
     try:
-        actual = _predict_without_adapter(model, tokens)
+        keep_quantized_layers_differentiable(model)
+        with torch.no_grad(), disable_dropout(model), disable_adapter(model):
+            actual = compute_predictions(model, tokens)
     except torch.OutOfMemoryError:
         raise
     except RuntimeError as error:
@@ -64,17 +66,6 @@ def _refuse_forward_passes(model: Any, message: str) -> None:
         raise SparsemergeError(message)
 
     model.get_input_embeddings().register_forward_pre_hook(raise_error)
-
-
-def _predict_without_adapter(model: Any, tokens: torch.Tensor) -> Predictions:
-    keep_quantized_layers_differentiable(model)
-    frozen = [parameter for parameter in model.parameters() if not parameter.requires_grad]
-    try:
-        with torch.no_grad(), disable_dropout(model), model.disable_adapter():
-            return compute_predictions(model, tokens)
-    finally:
-        for parameter in frozen:  # PEFT unfreezes the whole adapter when it enables it.
-            parameter.requires_grad_(False)
 
 
 def _read_local_config(name: str, revision: str | None) -> dict[str, Any]:
