@@ -61,6 +61,7 @@ def test_member_adapts_the_final_version_offline(consortium, base_directory, con
     assert run_adapt(contracts_directory) == 0
 
     (output_directory,) = (member_directory / "adapted").iterdir()
+    assert "# Confidential adaptation" in (output_directory / "README.md").read_text()
     models = json.loads((output_directory / "report.json").read_text())["models"]
     assert models["adapted"]["loss"] < models["consortium"]["loss"] < models["base"]["loss"]
     assert models["alone"]["loss"] < models["base"]["loss"] - 0.05

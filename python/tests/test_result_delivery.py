@@ -5,6 +5,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from huggingface_hub import ModelCard
 from member_runs import start_run
 from tiny_models import create_model
 
@@ -52,8 +53,16 @@ def test_adapter_is_synced_before_its_rename_and_the_renames_afterwards(tmp_path
     monkeypatch.setattr(os, "fsync", record_sync)
     monkeypatch.setattr(Path, "rename", record_rename)
     install_adapter(tmp_path, RunRecord("run", 2))
-    assert sorted(events[:3]) == ["adapter.new", "adapter.new/training.json", "adapter.new/weights"]
-    assert events[3:] == ["rename adapter", "adapters", "rename adapter.new", "."]
+    assert sorted(events[:4]) == [f"adapter.new{name}" for name in ("", "/README.md", "/training.json", "/weights")]
+    assert events[4:] == ["rename adapter", "adapters", "rename adapter.new", "."]
+
+
+def test_model_card_replaces_the_template_of_peft(tmp_path, base_directory):
+    create_model(base_directory).save_pretrained(tmp_path / "adapter.new")
+    install_adapter(tmp_path, RunRecord("3f9a", 7))
+    card = ModelCard.load(tmp_path / "adapter/README.md")
+    assert card.data.library_name == "peft"
+    assert "Version 7 of the sparsemerge run 3f9a" in card.text and "More Information Needed" not in card.text
 
 
 def test_restored_copy_of_an_archived_adapter_is_archived_again(tmp_path):

@@ -25,6 +25,7 @@ from sparsemerge.training.examples import Example, ExampleEncoder
 from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.rehearsal import DAMAGE_LIMIT, Rehearsal
+from sparsemerge.training.result_directory import write_model_card
 from sparsemerge.training.run_record import RunRecord
 from sparsemerge.training.saved_adapter import load_saved_trainer, read_coordinate_map, read_plain_values
 from sparsemerge.training.settings import list_record_kinds
@@ -131,6 +132,7 @@ def adapt_to_corpus(
     results["consortium"] = evaluate_adapter(final, record.step_count)
     results["adapted"] = evaluate_adapter(adapted, adaptation_step_count)
     trainer.model.save_pretrained(output_directory, save_embedding_layers=False)
+    write_model_card(output_directory, "Confidential adaptation, without differential privacy, of version", record)
     logger.info("the adapted adapter is in %s", output_directory)
     if trains_alone:
         step_count = run_step_count + adaptation_step_count

@@ -17,6 +17,15 @@ from sparsemerge.training.run_record import RunRecord
 logger = logging.getLogger(__name__)
 
 ADAPTER_NAME, STAGING_NAME = "adapter", "adapter.new"
+MODEL_CARD = """---
+library_name: peft
+---
+
+# {title} {record.version} of the sparsemerge run {record.run_id}
+
+Load it with `peft.PeftModel.from_pretrained` onto the base model that `adapter_config.json` names.
+Training without differential privacy can make it reproduce the members' text, so share it only as they have agreed.
+"""
 
 
 def log_result(run_id: str, result: dict[str, Any]) -> None:
@@ -36,6 +45,11 @@ def log_result(run_id: str, result: dict[str, Any]) -> None:
         logger.warning("the result is unverified on contracts: a private run compares its versions only on public text")
 
 
+def write_model_card(directory: Path, title: str, record: RunRecord) -> None:
+    """Replaces PEFT's blank template. `title` precedes the number of the version in `record`."""
+    (directory / "README.md").write_text(MODEL_CARD.format(title=title, record=record))
+
+
 def install_adapter(run_directory: Path, record: RunRecord) -> None:
     """Labels the staged adapter with `record` and makes it `adapter`, durably. Another result moves to `adapters`."""
     directory, staging_directory = run_directory / ADAPTER_NAME, run_directory / STAGING_NAME
@@ -43,6 +57,7 @@ def install_adapter(run_directory: Path, record: RunRecord) -> None:
     if previous and previous.run_id == record.run_id and previous.step_count > record.step_count:
         record = dataclasses.replace(previous, version=record.version)  # The member's training.json was lost.
     record.write_file(staging_directory)
+    write_model_card(staging_directory, "Version", record)
     for path in (*staging_directory.iterdir(), staging_directory):
         sync_path(path)
     if previous and (previous.run_id, previous.version) == (record.run_id, record.version):
