@@ -82,8 +82,45 @@ Web pages are slower because each printed page is now rendered, and one of the 1
 
 Not deleted: all linked style sheets (a saved page would need an approval and then contribute its hidden text), and `LISTNUM` fields (contracts use them).
 
+## The size of `documents/`
+
+The goal was 6,028 lines of Python, 1,500 fewer than the 7,528 of 0.5.0. **It is missed by 621 lines:** the directory has 6,649.
+Of those, 851 are in files that were added since then for tables, containers, S3, conversations and the evaluation set.
+
+| Deleted | Now | Net lines |
+| --- | --- | --- |
+| Reading a PDF page again for its form fields, and separate passes for redacted, hidden and doubtful characters | A form is flattened and read once, and each character has one state | 102 |
+| Cutting off the overflow of a Word text box, row or frame; accepting tracked changes for the rendering; counting field markers | `covered`, `markup` and `markup` | 41 |
+| The forwarders from `Corpus` to its database, and second checks of a file's signature | A subclass and one check. This count includes the new access threads for a share that hangs | 9 |
+
+Both versions read these files and 884 that the tests create. Only quarantined files have another text, and none has left the quarantine.
+
+| Files | Quarantined before | After | With another text |
+| --- | --- | --- | --- |
+| 726 NDAs in PDF | 14 | 14 | 0 |
+| 209 Word templates | 0 | 0 | 0 |
+| 335 Word judgments and statutes | 30 | 33, for overflow | 15 |
+| 81 test files of pdfplumber | 7 | 7 | 0 |
+| 412 web pages and statutes in HTML | 44 | 44 | 0 |
+
+The cost is that an approval now includes the overflowing text. Treating only white fills as paper, in place of the test of contrast, lost the hyphens of one file and was reverted.
+These would give about 500 more lines, which is still too few. The sizes are estimates.
+
+| Kept | Lines | Why |
+| --- | --- | --- |
+| Linked style sheets | 95 | An approved page would contribute its hidden text |
+| Chromium | 75 | All 98 statutes in HTML need it, and would be quarantined |
+| A LibreOffice that keeps running | 65 | A conversion takes 0.2 s instead of 1.7 s |
+| The geometry that selects the PDF pages to render | 60 | Text in CJK fonts that are not embedded would be lost, and we estimate three times the CPU time |
+| Direct calls of PDFium for each character | 45 | The wrappers of pypdfium2 are slower |
+| `LISTNUM` and `AUTONUM` fields | 45 | Contracts number their clauses with them |
+| The migration of a corpus of 0.5.0 | 40 | Its evaluation set would be lost |
+| The rules for encodings | | One call of `turbohtml` read `£` as cp1250. `chardet` did so with "Müller", and misses a declaration after 4 kB |
+| The own cascade of styles | | That of `turbohtml` lacks `clip`, `text-decoration` and `font-family` |
+
 ## Wrong guesses
 
+- We estimated two to three times the lines that each deletion gave. `duplicates` finds no pair in `documents/`, and `vulture` no dead code.
 - We expected the rendering to slow PDF files down. It costs about what the geometric rules did.
 - The first timings were 2.4 s per NDA in both versions. A product with `[1, 1j]` woke OpenBLAS's threads, which then spun. A view of the array takes 0.15 s with the default threads.
 - PDFium drops an `X` that is printed on an `X`, so no test of glyphs sees that strike. The repeated text object shows it.

@@ -37,6 +37,26 @@ short blocks. No function that only forwards was worth removing, and a shared he
 
 Reaching the goal takes the removal of documented features. Ending the replay of old logs would give 3,696 lines.
 
+## Python in 0.6.0
+
+**The goal is missed here too.** These deletions remove 187 lines, and the fixes of a member's model card and of a share that hangs add 22 outside `documents/`.
+
+| Deleted | Lines |
+| --- | --- |
+| In `documents/`: rules that the quarantine replaces, a second reading of PDF forms, and forwarders ([quarantine](quarantine.md#the-size-of-documents)) | 152 |
+| The `__main__` blocks of four commands that only their console scripts start | 16 |
+| The re-exports of `redaction` | 10 |
+| A second way to disable an adapter, in the check of quantization | 9 |
+
+`vulture` finds no dead code. With a minimum of four lines, `duplicates` finds one literal pair in `python/sparsemerge`, the end of two `finally` blocks. The others have only the same shape.
+
+| Kept | Why |
+| --- | --- |
+| A `main` that only calls `run_entry_point` in each command | Tests call the commands without its signal handlers |
+| `BrokenPipeError` in `--print-text` and in `sparsemerge-review` | In `run_entry_point` it would also hide the broken pipe to `sparsemerge run follow` |
+| Three checks for a saved adapter's weights | Each names another remedy |
+| The acquisitions of the trainer's lock and of the ledger's | They share three lines, and a common function would be as long |
+
 ## Release 0.4.0
 
 **Problem.** The source without tests grew from 32,000 to 47,266 lines in two releases, and 0.4.0 was to be no larger.
