@@ -218,3 +218,17 @@ func TestOverloadCallsSubstitutesOnlyInItsFirstRound(t *testing.T) {
 		c.state.ApplyCommand(c.preparePublication(current.Elapsed))
 	}
 }
+
+func TestSlowServersDoNotIncreaseTheNumberOfUploads(t *testing.T) {
+	c, random := newConsortium(t, 400), rand.New(rand.NewPCG(1, 1))
+	c.openRound()
+	c.trainRound(time.Second)
+	for range 10 {
+		selected := c.listUploaders()
+		require.LessOrEqual(t, len(selected), 256)
+		random.Shuffle(len(selected), func(i, j int) { selected[i], selected[j] = selected[j], selected[i] })
+		c.commitTick(c.run.Round.Uploaders.Timeout) // The spares, like all others, arrive after the timeout.
+		c.submitUpdates(selected[:240], 0)
+		c.state.ApplyCommand(c.preparePublication(c.run.Round.Elapsed))
+	}
+}

@@ -98,10 +98,15 @@ func (r *Run) deselectMember(member uint32) {
 	r.Round.Uploaders.removeMember(member)
 }
 
-// endPriority ends the turn of each member that is behind, and counts its timeout.
+// endPriority ends the turn of each member that is behind, and counts its timeout. If the quorum was late too and needed no
+// substitutes, the servers were slow, and a timeout counts only from the third missed round on.
 func (r *Run) endPriority() {
-	for _, member := range r.Round.Uploaders.Behind.ListMembers() {
-		r.changeParticipant(member, func(participant *Participant) { participant.TimeoutCount++ })
+	uploaders, quorumCount := &r.Round.Uploaders, r.Round.Descriptor.QuorumCount
+	wasCongested := uploaders.SpareCount > 0 && !uploaders.CallsSubstitutes && uploaders.CheckedCount < quorumCount && r.Round.CountArrivedUpdates() >= quorumCount
+	for _, member := range uploaders.Behind.ListMembers() {
+		if !wasCongested || r.Participants[member].MissedStreak > 1 {
+			r.changeParticipant(member, func(participant *Participant) { participant.TimeoutCount++ })
+		}
 		r.deselectMember(member)
 	}
 }
