@@ -104,10 +104,6 @@ func (p *publisher) publishRound(ctx context.Context, current *unpublishedRound)
 		if p.prepared, err = p.prepareVersion(ctx, current); err != nil {
 			return fmt.Errorf("prepare version %d: %w", current.manifest.Version, err)
 		}
-		// The caches fill during the commit, while their links are idle.
-		manifest := p.prepared.manifest
-		p.run.preparedDownload.Store(&protocol.PreviewStep{Version: manifest.Version, Blob: cmp.Or(manifest.Preview.Difference, manifest.Delta)})
-		p.run.machine.wakeWatchers()
 	}
 	signed, keyEpoch, err := p.keys.signManifest(p.prepared.manifest)
 	if err != nil {
@@ -183,10 +179,15 @@ func (p *publisher) applySums(ctx context.Context, prepared *publication, sums [
 	if manifest.Delta, err = distribute(delta); err != nil {
 		return err
 	}
-	defer monitoring.ObservePhase("preview_encoding", monitoring.ObservePhase("delta_encoding", startTime))
-	advance, err := p.weights.addSums(ctx, *manifest, sums, previousGrids)
-	if manifest.Weights, manifest.Preview.Weights = advance.Weights, advance.PreviewWeights; err == nil && !manifest.Preview.IsZero() {
-		manifest.Preview.Difference, err = distribute(bytes.Join(advance.Difference, nil))
-	}
-	return err
+	startTime = monitoring.ObservePhase("delta_encoding", startTime)
+	defer func() { monitoring.ObservePhase("weight_digests", startTime) }()
+	return p.weights.addSums(ctx, manifest, sums, previousGrids, func(difference [][]byte) (err error) {
+		if startTime = monitoring.ObservePhase("preview_encoding", startTime); difference != nil {
+			manifest.Preview.Difference, err = distribute(bytes.Join(difference, nil))
+		}
+		// The caches fill during the hashing and the commit, while their links are idle.
+		p.run.preparedDownload.Store(&protocol.PreviewStep{Version: manifest.Version, Blob: cmp.Or(manifest.Preview.Difference, manifest.Delta)})
+		p.run.machine.wakeWatchers()
+		return err
+	})
 }

@@ -50,14 +50,22 @@ func (w *weightsCache) readVersion(ctx context.Context, run protocol.RunID, para
 	return visit(w.model)
 }
 
-// addSums advances the cache to the version of an unpublished manifest that has a delta.
-func (w *weightsCache) addSums(ctx context.Context, manifest protocol.Manifest, sums []int32, previousGrids weights.Grids) (advance weights.Advance, err error) {
+// addSums advances the cache to the version of an unpublished manifest that has a delta, and sets its digests of weights. It
+// first passes the preview's difference, if any, to distribute.
+func (w *weightsCache) addSums(ctx context.Context, manifest *protocol.Manifest, sums []int32, previousGrids weights.Grids, distribute func(difference [][]byte) error) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if err := w.synchronizeWeights(ctx, manifest.Run, len(sums), manifest.Version-1); err != nil {
-		return advance, err
+		return err
 	}
-	advance, err = weights.AddSums(w.model.Partitioning, w.model.Values, sums, manifest.GetFactor(), previousGrids, manifest.Preview.Grids)
-	w.isUnconfirmed, w.model.Valid, w.model.Version, w.model.Weights = true, err == nil, manifest.Version, advance.Weights
-	return advance, err
+	partitioning, values, grids := w.model.Partitioning, w.model.Values, manifest.Preview.Grids
+	difference, err := weights.AddSums(partitioning, values, sums, manifest.GetFactor(), previousGrids, grids)
+	if w.model.Valid = err == nil; err == nil {
+		err = distribute(difference)
+	}
+	if manifest.Weights = weights.ComputeDigest(partitioning, values); len(grids) > 0 {
+		manifest.Preview.Weights = weights.RoundVersion(partitioning, nil, values, grids)
+	}
+	w.isUnconfirmed, w.model.Version, w.model.Weights = true, manifest.Version, manifest.Weights
+	return err
 }

@@ -75,7 +75,7 @@ func (s *session) isLate(now time.Time, share float64) bool {
 			replacedCount++
 		}
 		if other.startTime.Equal(s.startTime) {
-			lags = append(lags, other.measureLag(now))
+			lags = append(lags, max(other.longestLag, other.measureLag(now))) // The first to catch up must not make the rest outliers.
 		}
 	}
 	isOutlier := exceedsTimeout(silence, timeouts.silence+outlierFactor*getLowerMedian(silences)) || exceedsTimeout(lag, timeouts.lag+outlierFactor*getLowerMedian(lags))

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"sparsemerge/internal/format/placement"
+	"sparsemerge/internal/format/shard"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -39,6 +42,17 @@ func TestOnlyAnOutlierOrAStalledSessionIsLate(t *testing.T) {
 		}
 		require.Equal(t, testCase.isLate, m.sessions[0].isLate(now, 1), name)
 	}
+}
+
+func TestSessionsThatHaveCaughtUpDoNotMakeTheRestOutliers(t *testing.T) {
+	start := time.Now().Add(-2 * time.Second)
+	m := &merge{pool: NewPool(PoolConfig{}), payloads: make([]placement.Payload, 1), saveTimes: []time.Time{start}}
+	for index, mergedCount := range []int64{0, 1, 1} {
+		m.sessions = append(m.sessions, &session{merge: m, address: strconv.Itoa(index), startTime: start, frameTime: time.Now()})
+		_, err := m.sessions[index].recordFrame(shard.Frame{Partition: shard.FrameProgress, Count: mergedCount}, nil)
+		require.NoError(t, err)
+	}
+	require.False(t, m.sessions[0].isLate(m.sessions[0].frameTime, 1))
 }
 
 // In an overload every session is at times later than the others.

@@ -42,8 +42,8 @@ type session struct {
 	mergedCount int
 	// frameTime is that of the last frame, and progressTime that of the last one that was not a repetition.
 	frameTime, progressTime time.Time
-	// longestSilence is the longest time between two frames.
-	longestSilence time.Duration
+	// longestSilence is the longest time between two frames, and longestLag the largest lag at a frame.
+	longestSilence, longestLag time.Duration
 	// endTime is zero until all sums have arrived, or err is set.
 	endTime    time.Time
 	err        error
@@ -139,6 +139,7 @@ func (s *session) recordFrame(frame shard.Frame, awaited []int) ([]int, error) {
 	s.merge.mutex.Lock()
 	defer s.merge.mutex.Unlock()
 	s.longestSilence, s.frameTime = max(s.longestSilence, time.Since(s.frameTime)), time.Now()
+	s.longestLag = max(s.longestLag, s.measureLag(s.frameTime))
 	switch index, isAwaited := slices.BinarySearch(awaited, frame.Partition); {
 	case frame.Partition == shard.FrameFailure:
 		return nil, fmt.Errorf("the session failed: %.500q", frame.Content)

@@ -1,7 +1,6 @@
 package weights
 
 import (
-	"crypto/sha256"
 	"io"
 	"math"
 	"slices"
@@ -128,40 +127,25 @@ func EncodeDifference(p *codec.Partitioning, version []float32, grids Grids, key
 	})
 }
 
-// Advance is the result of AddSums.
-type Advance struct {
-	Weights, PreviewWeights digest.Digest
-	// Difference, in consecutive parts, leads from the previous preview to the new one.
-	Difference [][]byte
-}
-
-// AddSums is ApplyDelta for decoded sums. In the same pass it derives the new version's preview, unless grids is empty.
-func AddSums(p *codec.Partitioning, values []float32, sums []int32, factor float32, previousGrids, grids Grids) (advance Advance, err error) {
-	chunkDigests, previewDigests := make([]digest.Digest, countChunks(len(values))), make([]digest.Digest, countChunks(len(values)))
+// AddSums is ApplyDelta for decoded sums, without the digest. Unless grids is empty, it returns the difference from the previous
+// preview to the new one, in consecutive parts.
+func AddSums(p *codec.Partitioning, values []float32, sums []int32, factor float32, previousGrids, grids Grids) ([][]byte, error) {
 	if len(grids) == 0 {
-		parallel.RunLoop(len(chunkDigests), func(index int) {
+		parallel.RunLoop(countChunks(len(values)), func(index int) {
 			chunk := getChunk(values, index)
 			addScaledSums(chunk, chunk, sums[index*chunkLength:][:len(chunk)], factor)
-			chunkDigests[index] = digest.ComputeSHA256(ViewBytes(chunk))
 		})
-		return Advance{Weights: combineDigests(p, chunkDigests)}, nil
+		return nil, nil
 	}
-	advance.Difference, err = codec.EncodeLevels(p, nil, func(blockStart int, levels []int32) {
-		preview, previewHash := make([]float32, codec.StripeLength), sha256.New()
-		visitChunks(blockStart, blockStart+len(levels), func(chunkIndex, chunkStart, chunkEnd int) {
-			previewHash.Reset()
-			visitStripes(chunkStart, chunkEnd, func(start, end int) {
-				stripe := values[start:end]
-				isStable, r := previousGrids.roundStripe(p, start, preview, stripe), grids.getRounder(p, start)
-				addScaledSums(stripe, stripe, sums[start:end], factor) // Even a zero sum changes a negative zero.
-				if !isStable || r != previousGrids.getRounder(p, start) || !codec.IsZeroStripe(sums[start:end]) {
-					r.subtractLevels(levels[start-blockStart:], preview, stripe)
-				}
-				previewHash.Write(ViewBytes(preview[:len(stripe)]))
-			})
-			chunkDigests[chunkIndex], previewDigests[chunkIndex] = digest.ComputeSHA256(ViewBytes(values[chunkStart:chunkEnd])), digest.Digest(previewHash.Sum(nil))
+	return codec.EncodeLevels(p, nil, func(blockStart int, levels []int32) {
+		var preview [codec.StripeLength]float32
+		visitStripes(blockStart, blockStart+len(levels), func(start, end int) {
+			stripe := values[start:end]
+			isStable, r := previousGrids.roundStripe(p, start, preview[:], stripe), grids.getRounder(p, start)
+			addScaledSums(stripe, stripe, sums[start:end], factor) // Even a zero sum changes a negative zero.
+			if !isStable || r != previousGrids.getRounder(p, start) || !codec.IsZeroStripe(sums[start:end]) {
+				r.subtractLevels(levels[start-blockStart:], preview[:], stripe)
+			}
 		})
 	})
-	advance.Weights, advance.PreviewWeights = combineDigests(p, chunkDigests), combineDigests(p, previewDigests)
-	return advance, err
 }

@@ -50,12 +50,12 @@ func TestEveryWayLeadsToTheRoundedVersion(t *testing.T) {
 		for phase := range 3 {
 			grids := Grids(rapid.SliceOfN(rapid.SampledFrom([]float32{1e-12, 3e-6, 1e-3, 0.0013, 7}), 1, 3).Draw(t, "grids"))
 			sums, previousPreview := drawSums(p, random, 3, phase, 5), slices.Clone(preview)
-			advance, err := AddSums(p, version, sums, 2e-4, previousGrids, grids)
+			difference, err := AddSums(p, version, sums, 2e-4, previousGrids, grids)
 			require.NoError(t, err)
 			addScaledSums(exact, exact, sums, 2e-4)
-			require.Equal(t, ComputeDigest(p, exact), advance.Weights)
-			require.Equal(t, RoundVersion(p, expected, exact, grids), advance.PreviewWeights)
-			require.Equal(t, RoundVersion(p, nil, exact, grids), advance.PreviewWeights)
+			require.Equal(t, ComputeDigest(p, exact), ComputeDigest(p, version))
+			previewDigest := RoundVersion(p, nil, version, grids)
+			require.Equal(t, RoundVersion(p, expected, exact, grids), previewDigest)
 			for index, value := range exact {
 				grid := float64(grids.getRounder(p, index).grid)
 				if limit := grid/2 + 3e-7*(grid+math.Abs(float64(value))); math.Abs(float64(expected[index])-float64(value)) > limit {
@@ -65,10 +65,10 @@ func TestEveryWayLeadsToTheRoundedVersion(t *testing.T) {
 			requireResult := func(values []float32, difference [][]byte) {
 				actual, err := ApplyDifference(p, values, joinParts(difference), grids)
 				require.NoError(t, err)
-				require.Equal(t, advance.PreviewWeights, actual)
+				require.Equal(t, previewDigest, actual)
 				require.Equal(t, expected, values)
 			}
-			requireResult(preview, advance.Difference)
+			requireResult(preview, difference)
 			if keyframe != nil {
 				difference, err := EncodeDifference(p, version, grids, joinParts(keyframe), previousGrids)
 				require.NoError(t, err)
@@ -107,14 +107,14 @@ func TestDifferencesAndKeyframesAreWithinThreePercentOfTheirEntropy(t *testing.T
 		version := drawNormalValues(random, p.GetParameterCount(), 15*levelScale)
 		preview := slices.Clone(version)
 		RoundVersion(p, preview, preview, grids)
-		advance, err := AddSums(p, version, drawSums(p, random, 4, 1, 10), 1, grids, grids)
+		difference, err := AddSums(p, version, drawSums(p, random, 4, 1, 10), 1, grids, grids)
 		require.NoError(t, err)
-		actual, err := ApplyDifference(p, preview, joinParts(advance.Difference), grids)
+		actual, err := ApplyDifference(p, preview, joinParts(difference), grids)
 		require.NoError(t, err)
-		require.Equal(t, advance.PreviewWeights, actual)
+		require.Equal(t, RoundVersion(p, nil, version, grids), actual)
 		keyframe, err := EncodeDifference(p, version, grids, nil, nil)
 		require.NoError(t, err)
-		for _, encoded := range [][][]byte{advance.Difference, keyframe} {
+		for _, encoded := range [][][]byte{difference, keyframe} {
 			size, entropy := float64(joinParts(encoded).Len()), computeEntropyBytes(t, p, encoded)
 			t.Logf("level scale %g: %.3f bits per parameter, %.3f of the entropy", levelScale, 8*size/float64(len(version)), size/entropy)
 			require.InEpsilon(t, entropy, size, 0.03)
@@ -166,7 +166,7 @@ func BenchmarkPreview(b *testing.B) {
 	require.NoError(b, err)
 	random, grids := rand.New(rand.NewPCG(1, 0)), Grids{9}
 	version, sums := drawNormalValues(random, p.GetParameterCount(), 200), drawSums(p, random, 4, 0, 6)
-	var advance Advance
+	var difference [][]byte
 	var delta []byte
 	var keyframe [][]byte
 	for _, step := range []struct {
@@ -175,7 +175,8 @@ func BenchmarkPreview(b *testing.B) {
 	}{
 		{"encode_delta", func() (err error) { delta, err = codec.EncodeDelta(p, sums); return err }},
 		{"add_sums_without_preview", func() (err error) { _, err = AddSums(p, version, sums, 1, nil, nil); return err }},
-		{"add_sums", func() (err error) { advance, err = AddSums(p, version, sums, -1, grids, grids); return err }},
+		{"add_sums", func() (err error) { difference, err = AddSums(p, version, sums, -1, grids, grids); return err }},
+		{"hash_version_and_preview", func() error { ComputeDigest(p, version); RoundVersion(p, nil, version, grids); return nil }},
 		{"apply_delta", func() (err error) { _, err = ApplyDelta(p, version, version, bytes.NewReader(delta), 1); return err }},
 		{"encode_keyframe", func() (err error) { keyframe, err = EncodeDifference(p, version, grids, nil, nil); return err }},
 		{"encode_from_keyframe", func() (err error) {
@@ -184,7 +185,7 @@ func BenchmarkPreview(b *testing.B) {
 		}},
 		{"compress_checkpoint", func() error { return WriteCompressedCheckpoint(io.Discard, version) }},
 		{"apply_difference", func() (err error) {
-			_, err = ApplyDifference(p, version, joinParts(advance.Difference), grids)
+			_, err = ApplyDifference(p, version, joinParts(difference), grids)
 			return err
 		}},
 	} {
