@@ -41,8 +41,9 @@ demo: setup
 
 test: test-go test-python
 
+# The timeout covers a whole package, and test/faults takes over 15 minutes on two cores.
 test-go: $(TEST_BINARY)
-	go test -count=1 -p $(TEST_PARALLELISM) -timeout 15m ./...
+	go test -count=1 -p $(TEST_PARALLELISM) -timeout 45m ./...
 
 # The race detector needs a C compiler. The coordinator's tests reach its code only through the binary, so they get an
 # instrumented one. Reports go to files, because a cluster tolerates the failure of a process.
