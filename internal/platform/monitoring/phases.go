@@ -7,7 +7,7 @@ import (
 )
 
 var phaseDurations = prometheus.NewHistogramVec(prometheus.HistogramOpts{
-	Namespace: Namespace, Name: "phase_duration_seconds", Help: "Duration of this server's steps in a round. docs/load-generator.md defines the phases.",
+	Namespace: Namespace, Name: "phase_duration_seconds", Help: "Duration of this server's steps in a round.",
 	Buckets: prometheus.ExponentialBuckets(0.004, 1.25, 42),
 }, []string{"phase"})
 
