@@ -10,7 +10,7 @@ from transformers import AutoTokenizer, PreTrainedTokenizerFast
 
 from sparsemerge import SparsemergeError
 from sparsemerge.training.contract_training import iterate_training_examples
-from sparsemerge.training.examples import IGNORED_LABEL, ExampleEncoder
+from sparsemerge.training.examples import IGNORED_LABEL, ExampleEncoder, encode_text
 
 MESSAGES = [
     {"role": role, "content": content}
@@ -70,6 +70,19 @@ def test_a_window_counts_as_its_share_of_a_passage(tokenizer):
     list(encoder.iterate_examples([{"text": text}, {"text": "Clause."}], random.Random(0)))
     token_count = len(tokenizer.encode(text, add_special_tokens=False)) + 1
     assert encoder.passage_count == pytest.approx(1 + 32 / token_count)
+
+
+@pytest.mark.parametrize("position", [0, 0.5, 0.999999])
+def test_positioned_window_needs_only_a_part_of_the_passage(tokenizer, position):
+    text = "".join(f"{number} " for number in range(1000, 2000))
+    with mock.patch("sparsemerge.training.examples.encode_text", wraps=encode_text) as recorded_encode:
+        encoder = ExampleEncoder(tokenizer, 32)
+    (example,) = encoder.iterate_examples([{"text": text, "window_position": position}], random.Random(0))
+    window = tokenizer.decode(example.input_ids[1:])
+    assert len(recorded_encode.call_args.args[1]) < len(text) / 10
+    assert window.endswith("<end>") == (position > 0.5)
+    assert text.index(window.removesuffix("<end>")) / len(text) == pytest.approx(position, abs=0.02)
+    assert encoder.passage_count == pytest.approx(len(window) / len(text), rel=0.25)
 
 
 def test_repeated_passes_over_the_passages_train_on_new_windows(tokenizer, tmp_path):

@@ -18,6 +18,8 @@ logger = logging.getLogger(__name__)
 
 IGNORED_LABEL = -100
 MAXIMUM_CONSECUTIVE_SKIPS = 1000
+# English contracts have about 4.5 characters per token.
+ENCODED_CHARACTERS_PER_TOKEN = 8
 
 Record = dict[str, Any]
 
@@ -141,12 +143,17 @@ class ExampleEncoder:
     def _encode_passage(self, record: Record, token_limit: int, generator: random.Random) -> list[int]:
         """Returns a window of the text and its separator: EOS, or an empty line if the tokenizer has none.
 
-        The window is random unless the record has a `window_position` in [0, 1).
+        The window is random unless the record has a `window_position` in [0, 1). Only the text near that is encoded.
         """
-        tokens = self._encode_text(record["text"]) + (self._eos or self._encode_text("\n\n"))
-        start_count, position = max(0, len(tokens) - token_limit) + 1, record.get("window_position")
+        text, position = record["text"], record.get("window_position")
+        length = len(text) if position is None else min(len(text), token_limit * ENCODED_CHARACTERS_PER_TOKEN)
+        offset = int((position or 0) * (len(text) - length + 1))
+        tokens = self._encode_text(text[offset : offset + length])
+        if offset + length == len(text) or len(tokens) < token_limit:
+            tokens += self._eos or self._encode_text("\n\n")
+        start_count = max(0, len(tokens) - token_limit) + 1
         start = generator.randrange(start_count) if position is None else int(position * start_count)
-        self.passage_count += min(1, token_limit / len(tokens))
+        self.passage_count += min(1, token_limit / len(tokens)) * (length / len(text) if text else 1)
         return tokens[start : start + token_limit]
 
     def _create_text_example(self, tokens: list[int]) -> Example:
