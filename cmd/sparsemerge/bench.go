@@ -186,6 +186,9 @@ func printBenchReport(output io.Writer, report bench.Report) {
 	fmt.Fprintf(output, "Server CPU per update\t%.4f s\nLargest server\t%d MiB\n", report.CPUSecondsPerUpdate, report.PeakResidentBytes>>20)
 	fmt.Fprintf(output, "Shard imbalance\t%.3f\nLongest pause\t%.2f s\n", report.ShardImbalance, report.PauseMaxSeconds)
 	fmt.Fprintf(output, "Lowest inclusion\t%.0f%%\nLongest missed streak\t%d rounds\n", 100*report.InclusionRateMin, report.LongestMissedStreak)
+	for index, agent := range report.Agents {
+		fmt.Fprintf(output, "Agent %d\tsaved in %.0f%% of the rounds\n", index+1, 100*agent.InclusionRate)
+	}
 	fmt.Fprintf(output, "Saved\t%.1f MB/s\nUploaded but not saved\t%.0f%%\n", float64(report.SavedBytesPerSecond)/1e6, 100*report.UnsavedUploadShare)
 	fmt.Fprintf(output, "This machine\t%s\n", report.Machine)
 	if report.TrainingFractionMedian > 0 {

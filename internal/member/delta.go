@@ -202,7 +202,9 @@ func (d *deltaReceiver) acceptDelta(request DeltaRequest) error {
 	if trainingEnd := d.tasks.trainingEnd.Swap(nil); trainingEnd != nil && d.store.trainer.getProfile().Mode != ModePipelined {
 		duration = max(duration, time.Since(*trainingEnd))
 	}
-	d.planner.RecordSubmission(duration)
+	if update != nil || !schedule.IsPipelined(&task.Descriptor) {
+		d.planner.RecordSubmission(duration)
+	}
 	if d.store.trainer.getProfile().Mode == ModeLockstep && schedule.IsPipelined(&task.Descriptor) {
 		// A pipelined trainer would continue from here if the task's version arrived only after its submission.
 		return d.startPoints.writeStartFile(task.Descriptor.BaseVersion, request.Round)

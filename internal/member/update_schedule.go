@@ -96,6 +96,7 @@ func (u *updateScheduler) fillOutbox(view *timedView) error {
 		return err
 	}
 	update := next.Run.Update
+	u.planner.RecordSubmission(time.Since(startTime))
 	u.store.logger.Info("update selected", "round", update.Round, "seconds", time.Since(startTime).Seconds())
 	return u.store.commitState("selected", next,
 		LedgerRecord{Event: EventSelected, Run: next.Run.ID, Round: update.Round, Update: update.Digest, LevelValue: update.LevelValue})

@@ -28,8 +28,8 @@ const (
 	initialBackoff = 0.125
 	// deltaWaitFraction of a round is how long an upload waits for a late delta. The timeout is a tenth after the target.
 	deltaWaitFraction = 0.03
-	// earlyLeadFactor covers the variation of an upload that waits for no delta.
-	earlyLeadFactor = 1.25
+	// leadMargin covers the variation of a lead time. The last updates of a round miss its quorum.
+	leadMargin = 1.25
 	// largestCommitFraction of a round bounds the time that counts as a commit, which can include a wait for other members.
 	largestCommitFraction = 0.1
 	// roundGrowth is how much longer than the last round a lagging member asks the next to be.
@@ -169,7 +169,7 @@ func (p *Planner) GetReportedLeadTime(view client.View, heldVersion uint32) time
 // then uploads from its residual while it trains the delta for the next round's update.
 func (p *Planner) IsUploadFirst(view client.View) bool {
 	trainingSeconds := max(float64(p.GetStepSeconds()), minimumTrainingFraction*view.Round.TrainingSeconds)
-	return IsPipelined(view.Round) && view.LastTargetSeconds > 0 && trainingSeconds+p.GetLeadTime(view).Seconds() > view.LastTargetSeconds
+	return IsPipelined(view.Round) && view.LastTargetSeconds > 0 && trainingSeconds+leadMargin*p.GetLeadTime(view).Seconds() > view.LastTargetSeconds
 }
 
 // PlanUpload returns the time until an update must be taken from the residual even without a delta, or at most 0.
@@ -177,7 +177,7 @@ func (p *Planner) PlanUpload(view client.View, viewAge time.Duration) time.Durat
 	leadSeconds := p.GetLeadTime(view).Seconds()
 	seconds := max(view.TargetSeconds, view.LastTargetSeconds) + deltaWaitFraction*view.Round.TrainingSeconds - leadSeconds
 	if p.IsUploadFirst(view) {
-		seconds = view.TargetSeconds - earlyLeadFactor*leadSeconds
+		seconds = view.TargetSeconds - leadMargin*leadSeconds
 	}
 	return protocol.ConvertSeconds(seconds-p.computeBackoff(view)*view.Round.TrainingSeconds) - viewAge
 }

@@ -124,6 +124,24 @@ func TestByteLimitKeepsTheLargestEntriesAndIsNearlyFilled(t *testing.T) {
 	require.ErrorContains(t, err, "not even an empty update")
 }
 
+// Each encoding takes 60 ms at the reference, on the upload's critical path. The allocations count them.
+func TestUpdateIsShrunkInFewEncodings(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	residual := generateValues(1_000_000, func(int) float64 { return random.NormFloat64() })
+	partitioning, plan := newPartitioning(t, len(residual)), newUnboundedPlan(280_000)
+	var update Update
+	buildUpdate := func() {
+		var err error
+		update, err = BuildUpdate(partitioning, residual, plan, 1, random)
+		require.NoError(t, err)
+	}
+	plan.Step = 0.7
+	singleCount := testing.AllocsPerRun(1, buildUpdate)
+	plan.ByteLimit = len(update.Payload) * 94 / 100
+	require.Less(t, testing.AllocsPerRun(1, buildUpdate), 3.5*singleCount)
+	require.Greater(t, len(update.Payload), plan.ByteLimit*99/100)
+}
+
 // Whatever the plan, every update is admissible and accepted = sent + residual + decayed for every coordinate.
 func TestRandomPlansConserveMassAndPassAdmission(t *testing.T) {
 	for seed := range uint64(200) {

@@ -33,6 +33,7 @@ func TestCheckerReportsAMemberThatTheClusterBlocks(t *testing.T) {
 		"ten rounds after failoverTimeout":      {5, 15, func(*testHistory) {}, []Guarantee{Inclusion}},
 		"nine rounds after failoverTimeout":     {5, 14, func(*testHistory) {}, nil},
 		"training exceeds every round":          {5, 55, recordAttempt, nil},
+		"an agent without faults":               {0, 10, func(h *testHistory) { recordAttempt(h); h.ExpectInclusion(5) }, []Guarantee{Inclusion}},
 		"outside the roster":                    {0, 55, func(h *testHistory) { h.getRound(h.version.Manifest.Version + 1).readers[5] = false }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {

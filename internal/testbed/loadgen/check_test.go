@@ -3,6 +3,7 @@ package loadgen_test
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 
 	"sparsemerge/internal/operator/localcluster/clustertest"
 	"sparsemerge/internal/testbed/bench"
+	"sparsemerge/internal/testbed/history"
 	"sparsemerge/internal/testbed/loadgen"
 )
 
@@ -53,4 +55,24 @@ func TestCanceledVersionCheckIsRepeatedWithoutViolations(t *testing.T) {
 			require.Empty(t, session.Workload.BuildReport().Violations)
 		})
 	}
+}
+
+// The trainers of a benchmark without faults check their residuals once, after the run has stopped.
+func TestTimedTrainersAreCheckedAtTheEnd(t *testing.T) {
+	session, err := bench.StartSession(t.Context(), bench.Options{
+		Config: loadgen.Config{
+			MemberCount: 5, ParameterCount: 50_000, Seed: 1, Compression: 100, TrainingSeconds: 0.1, StepSeconds: 0.01, ScheduledPercent: 100, DeadlineSeconds: 60, AgentCount: 2,
+		},
+		CoordinatorCount: 1, AggregatorCount: 1, Directory: t.TempDir(), Binary: clustertest.GetBinary(t),
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, session.Close()) })
+	require.NoError(t, session.Workload.RunRounds(t.Context(), func() bool {
+		return !slices.ContainsFunc(session.Trainers, func(trainer *loadgen.Trainer) bool { return trainer.BuildReport().InclusionRate == 0 })
+	}))
+	report := session.FinishRun(t.Context())
+	require.Len(t, report.Agents, 2)
+	require.GreaterOrEqual(t, report.Counts["residual_checks"], 2)
+	// On a slow machine, an agent starts after ten of these rounds.
+	require.Empty(t, slices.DeleteFunc(report.Violations, func(violation history.Violation) bool { return violation.Guarantee == history.Inclusion }))
 }

@@ -16,6 +16,9 @@ const (
 	maximumCheckLag = 4
 	checkPollPeriod = 5 * time.Millisecond
 
+	// A simulated member takes an agent's time to build an update, but at most that for largestSelectionSize parameters.
+	selectionTimePerParameter, largestSelectionSize = 10 * time.Nanosecond, 40_000_000
+
 	// A delaying member uploads in one round of delayingUploadPeriod, and so has priority in the others.
 	delayingUploadPeriod = 4
 	// In each outagePeriod versions, the cohort sends no request from version outageStart until version outageEnd.
@@ -197,6 +200,10 @@ func (m *member) contributeUpdate(ctx context.Context, view *timedView) (err err
 	}
 	if isClosed || ctx.Err() != nil {
 		return ctx.Err()
+	}
+	if m.isScheduled { // An agent selects its entries now.
+		selectionTime := time.Duration(min(m.workload.config.ParameterCount, largestSelectionSize)) * selectionTimePerParameter
+		wait.SleepForDuration(ctx, time.Until(startTime.Add(trainingTime+selectionTime)))
 	}
 	m.planner.RecordSubmission(time.Since(startTime) - trainingTime)
 	m.workload.recorder.recordTrained(descriptor, m.workload.config.GeneratorCount)

@@ -153,7 +153,7 @@ func (t *Trainer) BuildReport() AgentReport {
 	defer t.savedMutex.Unlock()
 	return AgentReport{
 		t.client.Mode == agent.ModePipelined, ComputeRatio(float64(t.savedCount), float64(t.workload.GetRoundCount())),
-		1 - ComputeRatio(float64(t.pausedTime.Load()), float64(time.Since(t.workload.recorder.startTime))),
+		roundFigure(1 - ComputeRatio(float64(t.pausedTime.Load()), float64(time.Since(t.startTime)))),
 	}
 }
 
