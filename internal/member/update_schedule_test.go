@@ -18,7 +18,7 @@ import (
 func newReferenceRound(t *testing.T, mode TrainerMode, uploadTime time.Duration) (*runAgent, *state, *timedView) {
 	view := &timedView{receiveTime: time.Now(), View: client.View{
 		View: protocol.View{
-			Version: 5, Manifest: digest.Digest{5}, RoundOpen: true, RunState: protocol.RunRunning, RemainingSeconds: 600, SlowestLinkMbit: 5, TargetSeconds: 4, LastTargetSeconds: 4.3,
+			Version: 5, Manifest: digest.Digest{5}, RoundOpen: true, RunState: protocol.RunRunning, RemainingSeconds: 600, SlowestLinkMbit: 5, TargetSeconds: 3, LastTargetSeconds: 4.3,
 		},
 		Round: &protocol.Descriptor{Round: 6, BaseVersion: 5, Overlap: true, TrainingSeconds: 5, RoundSeconds: 5, Plan: protocol.Plan{ByteLimit: 1_600_000}},
 	}}
@@ -37,7 +37,7 @@ func newReferenceRound(t *testing.T, mode TrainerMode, uploadTime time.Duration)
 	a.store.trainer.recordRequest(true)
 	a.store.trainer.beginTaskRequest(mode)
 	a.planner.RecordSubmission(400 * time.Millisecond)
-	a.planner.RecordUpload(view.View, uploadTime)
+	a.planner.RecordUpload(view.View, uploadTime, 0)
 	a.planner.SetStepSeconds(1)
 	return a, current, view
 }

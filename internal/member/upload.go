@@ -78,7 +78,7 @@ func (u *uploader) uploadOutbox(ctx context.Context, view *timedView) error {
 		u.waitForPublication(uploadContext, view.Run, update.Round)
 	}()
 
-	startTime := time.Now()
+	startTime, startBytes := time.Now(), u.store.link.bytesReceived.Load()
 	u.store.onStep("upload.before_send")
 	gatedContext := withUploadGate(uploadContext, func() error {
 		err := u.releaseOutbox(uploadContext, update)
@@ -106,8 +106,12 @@ func (u *uploader) uploadOutbox(ctx context.Context, view *timedView) error {
 	}
 	u.store.onStep("upload.after_receipt")
 	if view.Round != nil {
+		receivedBytes := u.store.link.bytesReceived.Load() - startBytes
+		if result.Receipt.Outcome != protocol.OutcomeSaved { // The whole time counts, so that the next upload is earlier or smaller.
+			receivedBytes = 0
+		}
 		u.planner.RecordCommit(time.Since(startTime) - result.TransferTime)
-		u.planner.RecordUpload(view.View, result.TransferTime)
+		u.planner.RecordUpload(view.View, result.TransferTime, receivedBytes)
 	}
 	receipt := result.Receipt
 	if receipt.Outcome != protocol.OutcomeSaved && receipt.Outcome != protocol.OutcomeStale {

@@ -28,7 +28,7 @@ const (
 	initialBackoff = 0.125
 	// deltaWaitFraction of a round is how long an upload waits for a late delta. The timeout is a tenth after the target.
 	deltaWaitFraction = 0.03
-	// leadMargin covers the variation of a lead time. The last updates of a round miss its quorum.
+	// leadMargin times its lead time must remain for a member that waits for its delta. The last updates miss the quorum.
 	leadMargin = 1.25
 	// largestCommitFraction of a round bounds the time that counts as a commit, which can include a wait for other members.
 	largestCommitFraction = 0.1
@@ -122,17 +122,24 @@ func (p *Planner) RecordCommit(duration time.Duration) {
 
 // RecordUpload records the transfer time of an update in the round of view. It uses the
 // byte limit and not the update's size, because the latency of a nearly empty update would look like a slow link.
-func (p *Planner) RecordUpload(view client.View, duration time.Duration) {
+//
+// A link may share its speed between both directions. So the time beyond that at slowest_link_mbit does not count as far as
+// receivedBytes explain it. Otherwise each upload would start earlier in the download, and then be made smaller.
+func (p *Planner) RecordUpload(view client.View, duration time.Duration, receivedBytes int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.slowestLinkMbit = view.SlowestLinkMbit
-	p.secondsPerByte.addSample(max(0, duration.Seconds()-p.getLatencySeconds()) / float64(max(1, p.computeByteLimit(view.Round))))
+	seconds, size := max(0, duration.Seconds()-p.getLatencySeconds()), float64(max(1, p.computeByteLimit(view.Round)))
+	if bytesPerSecond := bytesPerMegabit * view.SlowestLinkMbit; receivedBytes > 0 {
+		seconds = min(seconds, max(size/bytesPerSecond, seconds-float64(receivedBytes)/bytesPerSecond))
+	}
+	p.secondsPerByte.addSample(seconds / size)
 }
 
 // RecordInterruptedUpload is RecordUpload for an upload that its round's publication ended after duration. A link that is
 // too slow for the estimate would otherwise never complete an upload, and so never be measured.
 func (p *Planner) RecordInterruptedUpload(view client.View, duration time.Duration) {
-	p.RecordUpload(view, max(p.getUploadTime(view), 2*duration))
+	p.RecordUpload(view, max(p.getUploadTime(view), 2*duration), 0)
 }
 
 // getUploadTime assumes slowest_link_mbit until an upload has been measured.
@@ -174,12 +181,11 @@ func (p *Planner) IsUploadFirst(view client.View) bool {
 
 // PlanUpload returns the time until an update must be taken from the residual even without a delta, or at most 0.
 func (p *Planner) PlanUpload(view client.View, viewAge time.Duration) time.Duration {
-	leadSeconds := p.GetLeadTime(view).Seconds()
-	seconds := max(view.TargetSeconds, view.LastTargetSeconds) + deltaWaitFraction*view.Round.TrainingSeconds - leadSeconds
-	if p.IsUploadFirst(view) {
-		seconds = view.TargetSeconds - leadMargin*leadSeconds
+	seconds := view.TargetSeconds
+	if !p.IsUploadFirst(view) {
+		seconds = max(seconds, view.LastTargetSeconds) + deltaWaitFraction*view.Round.TrainingSeconds
 	}
-	return protocol.ConvertSeconds(seconds-p.computeBackoff(view)*view.Round.TrainingSeconds) - viewAge
+	return protocol.ConvertSeconds(seconds-p.computeBackoff(view)*view.Round.TrainingSeconds) - viewAge - p.GetLeadTime(view)
 }
 
 // PlanNextDelta replaces PlanTraining if the upload is first. The delta is then in the residual when the next round opens.
