@@ -2,8 +2,8 @@
 
 Usage: python benchmarks/agent_timeline.py ROUND_COUNT agent-*.log
 
-Each round has a letter: S saved, s sent but stale, x interrupted, - selected but not sent, and . on standby. Each event has
-the time of its end since the round's opening, and its duration.
+Each round has a letter: S saved, s stale, x interrupted, - selected but not sent, and . on standby. Each event has the
+time of its end since the round's opening, its duration, and its transfer time.
 """
 
 import collections
@@ -37,11 +37,10 @@ def summarize_log(path: Path, round_count: int) -> str:
         if message in EVENTS and number in opening_times:
             seconds = float(record.get("seconds", 0))
             samples[message].append((time - opening_times[number], seconds, float(record.get("transfer_seconds", 0))))
-    medians = [
-        name + " " + "/".join(f"{median:.2f}" for median in map(statistics.median, zip(*samples[event])) if median)
-        for event, name in EVENTS.items()
-        if samples[event]
-    ]
+    medians = []
+    for event, name in EVENTS.items():
+        columns = map(statistics.median, zip(*samples[event], strict=True))
+        medians += [name, "/".join(f"{median:.2f}" for median in columns if median)]
     return " ".join([path.stem, "".join(outcomes.get(number + 1, "?") for number in range(round_count)), *medians])
 
 
