@@ -175,11 +175,13 @@ class Member:
             public_tokens = encode_packaged_text(model, tokenizer, settings.sequence_length).tolist()
         keep_quantized_layers_differentiable(model)
         check_precision(model, settings.probe_tokens)
-        task = self._agent.wait_for_task()
-        if task.run_id != run.run_id:
+        while (task := self._agent.wait_for_task()).run_id == run.run_id:
+            with contextlib.suppress(FileNotFoundError):  # The agent deletes the map of a run that has been replaced.
+                map_path = task.coordinate_map_path
+                self.coordinate_map = CoordinateMap.read_file(map_path, layout) if map_path else None
+                break
+        else:
             raise RunReplacedBeforeTrainingError
-        map_path = task.coordinate_map_path
-        self.coordinate_map = CoordinateMap.read_file(map_path, layout) if map_path else None
         with contextlib.ExitStack() as self._model_changes:
             master_weights = MasterWeights(model)
             self._model_changes.enter_context(master_weights.store_in_float32())

@@ -181,6 +181,20 @@ def test_next_delta_includes_a_standby_round_unless_that_was_discarded(
     assert (deltas[1][1].min() < -0.9) != is_discarded
 
 
+@pytest.mark.parametrize("stale_task_index", [0, 1])
+def test_training_continues_if_a_task_names_a_deleted_map(consortium, base_directory, monkeypatch, stale_task_index):
+    def get_stale_task(client, *arguments):
+        if (task := get_task(client, *arguments)) and next(task_indices) == stale_task_index:
+            return dataclasses.replace(task, coordinate_map_path=task.coordinate_map_path + ".deleted")
+        return task
+
+    get_task, task_indices, model = AgentClient.get_task, itertools.count(), create_model(base_directory)
+    monkeypatch.setattr(AgentClient, "get_task", get_stale_task)
+    with sparsemerge.Member(start_run(consortium, model, base_directory, rounds=3, **SETTINGS)) as member:
+        list(iterate_steps(member, model))
+    check_equal_logits(model, load_export(consortium, base_directory))
+
+
 def test_leaving_a_plain_loop_after_a_standby_round_keeps_its_change(consortium, base_directory, deltas, monkeypatch):
     def get_standby_task(client, previous, *modes):
         task = get_task(client, previous, *modes)

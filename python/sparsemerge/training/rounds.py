@@ -251,8 +251,9 @@ class RoundLoop:
 
     def _start_step_control(self) -> None:
         if self.coordinate_map and self.task.coordinate_map_path not in ("", self._map_path):
-            self._map_path = self.task.coordinate_map_path
-            self.coordinate_map.read_preconditioner(self._map_path)
+            with contextlib.suppress(FileNotFoundError):  # The next task says whether the run has been replaced.
+                self.coordinate_map.read_preconditioner(self.task.coordinate_map_path)
+                self._map_path = self.task.coordinate_map_path
         private_rate = self._privacy.get_learning_rate(self.task) if self._privacy else None
         self._controller.sizes = StepSizes.from_task(self.task, private_rate)
 
