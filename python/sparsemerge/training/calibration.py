@@ -71,9 +71,8 @@ def count_calibration_tokens(model: PeftModel, layout: AdapterLayout) -> int:
 
 
 def count_map_bytes(model: PeftModel, layout: AdapterLayout) -> int:
-    """Returns the approximate memory of the largest map that calibrate_coordinates can give the adapter."""
-    layers = _list_layers(model, layout)
-    return 4 * sum(layer.factor_limit * (layer.factors[0].shape[1] + len(layer.factors[-1])) for layer in layers)
+    """Returns the memory of the largest map that calibrate_coordinates can give the adapter."""
+    return 4 * sum(layer.inputs.level_limit + layer.gradients.level_limit for layer in _list_layers(model, layout))
 
 
 def calibrate_coordinates(model: PeftModel, layout: AdapterLayout, tokens: torch.Tensor) -> Calibration:

@@ -48,12 +48,14 @@ class SecondMoment:
 
     Attributes:
         combinations: Random linear combinations of the samples, as `combination_count` rows.
+        level_limit: The most levels that its whitening can have.
     """
 
     def __init__(self, width: int, factor_limit: int, device: torch.device, combination_count: int = 0) -> None:
         self.combinations = torch.zeros(combination_count, width, device=device)
         # The factors of a narrow layer cost little, so it may have as many as its width.
         self._factor_limit = factor_limit if width > 2 * factor_limit else width
+        self.level_limit = self._factor_limit * width
         self._sample_count = 0
         self._squares = torch.zeros(width, device=device)
         # One vector per row, as in the basis, because the products are fastest in that layout.
