@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	heartbeatTimeout = 5 * time.Second
+	heartbeatTimeout    = 5 * time.Second
+	lateHeartbeatMargin = 250 * time.Millisecond
 	// heartbeatRetryInterval follows a failed heartbeat.
 	heartbeatRetryInterval = 200 * time.Millisecond
 	// retentionPeriod is how long a coordinator that no reply lists still gets heartbeats. Replicas can disagree about the
@@ -26,6 +27,9 @@ const (
 
 // coordinatorSet holds the coordinators that get heartbeats, by address.
 type coordinatorSet struct {
+	// departures leaves a coordinator whose heartbeat is late while another answers.
+	departures wait.Departures
+
 	mutex   sync.Mutex
 	records map[string]coordinatorRecord
 }
@@ -68,12 +72,22 @@ func (s *coordinatorSet) recordHeartbeat(address string, roundTrip time.Duration
 	return true
 }
 
-func (s *coordinatorSet) recordAppliedReply(address string, startTime time.Time, peers []string) {
+// recordAppliedReply returns the other coordinators whose heartbeats have now become late.
+func (s *coordinatorSet) recordAppliedReply(address string, startTime time.Time, peers []string) (lateAddresses []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	record := s.records[address]
 	record.appliedTime, record.peers = startTime, peers
 	s.records[address] = record
+	for address, other := range s.records {
+		// Two intervals lie between the start of a heartbeat and the reply to the next.
+		if other.roundTrip < heartbeatTimeout && time.Since(other.appliedTime) > 2*shard.HeartbeatInterval+lateHeartbeatMargin+4*record.roundTrip {
+			s.departures.LeaveServer(address)
+			other.roundTrip = heartbeatTimeout
+			s.records[address], lateAddresses = other, append(lateAddresses, address)
+		}
+	}
+	return lateAddresses
 }
 
 // hasRecentReplies reports whether every current coordinator has answered within identity.LeaseDuration. A majority does not
@@ -130,7 +144,9 @@ func (s *Server) sendHeartbeats(ctx context.Context, address string, message sha
 				delay = shard.HeartbeatInterval - time.Since(startTime)
 			}
 			s.cache.applyReply(address, message.CacheState, reply)
-			s.coordinators.recordAppliedReply(address, startTime, reply.Coordinators)
+			for _, lateAddress := range s.coordinators.recordAppliedReply(address, startTime, reply.Coordinators) {
+				s.worker.Hedger.DemoteSource(lateAddress)
+			}
 			message.CacheState = reply.CacheState
 		} else if !wasFailing && ctx.Err() == nil {
 			s.config.Logger.Warn("coordinator does not accept heartbeats", "coordinator", address, "error", err)

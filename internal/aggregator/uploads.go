@@ -47,7 +47,11 @@ func (h *uploadHandler) serveUpdate(writer http.ResponseWriter, request *http.Re
 func (h *uploadHandler) admitUpload(ctx context.Context, run protocol.RunID, upload placement.Upload) (admission placement.Admission, err error) {
 	for start := time.Now(); ; {
 		for _, address := range h.coordinators.listNearestFirst() {
-			if admission, err = h.client.AdmitUpload(ctx, address, run, upload); err == nil || ctx.Err() != nil {
+			attemptContext, cancel := context.WithCancel(ctx)
+			stop := context.AfterFunc(h.coordinators.departures.WatchServer(address), cancel)
+			admission, err = h.client.AdmitUpload(attemptContext, address, run, upload)
+			stop()
+			if cancel(); err == nil || ctx.Err() != nil {
 				return admission, err
 			}
 			h.coordinators.recordHeartbeat(address, heartbeatTimeout) // It comes last until its next heartbeat succeeds.

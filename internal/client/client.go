@@ -73,6 +73,7 @@ type Client struct {
 	speeds        *speedMonitor
 	silence       *silenceEstimate
 	searches      singleflight.Group
+	departures    wait.Departures
 	// excerptView is the last view that had an excerpt.
 	excerptView atomic.Pointer[protocol.View]
 	// requiredLink is the value of protocol.ParameterRequiredLink.
@@ -82,16 +83,19 @@ type Client struct {
 	// leadTime is the value of protocol.ParameterLeadSeconds, or 0.
 	leadTime atomic.Int64
 
-	mutex        sync.Mutex
-	coordinators []string
+	mutex sync.Mutex
+	// slowServers are those of the last view.
+	coordinators, slowServers []string
 	// current differs from initial after a failure. viewCount counts the views since the last failure.
 	initial, current       string
 	viewCount, returnCount int
+	// direction is 1 or -1, so that the clients of a lost coordinator do not all move to the same one.
+	direction int
 }
 
 // NewClient returns a client that starts at a random coordinator. config.Coordinators must not be empty.
 func NewClient(config Config) *Client {
-	client := &Client{config: config, keys: &keyChainHolder{chain: config.Keys}, speeds: newSpeedMonitor(), silence: new(silenceEstimate)}
+	client := &Client{config: config, keys: &keyChainHolder{chain: config.Keys}, speeds: newSpeedMonitor(), silence: new(silenceEstimate), direction: 2*rand.IntN(2) - 1}
 	client.cache.retryDelay = cacheRetryDelay
 	client.SetCoordinators(config.Coordinators)
 	return client
@@ -160,7 +164,10 @@ func (c *Client) reportFailure(address string, err error) {
 	if found, isFound := errors.AsType[*replicaFoundError](err); isFound && slices.Contains(c.coordinators, found.address) {
 		c.current = found.address
 	} else if c.current == address {
-		c.current = c.coordinators[(slices.Index(c.coordinators, address)+1)%len(c.coordinators)]
+		c.current = c.coordinators[(slices.Index(c.coordinators, address)+len(c.coordinators)+c.direction)%len(c.coordinators)]
+	}
+	if c.current != address {
+		c.departures.LeaveServer(address)
 	}
 }
 

@@ -4,10 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -56,6 +59,22 @@ func (c *Client) PollView(ctx context.Context, tag string, readiness protocol.Re
 	return view, err
 }
 
+// avoidServers leaves the servers that the leader has found slow, except for the last coordinator.
+func (c *Client) avoidServers(addresses []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.slowServers = addresses
+	others := slices.DeleteFunc(slices.Clone(c.coordinators), func(address string) bool { return slices.Contains(addresses, address) })
+	if slices.Contains(addresses, c.current) && len(others) > 0 {
+		c.current = others[rand.IntN(len(others))]
+	}
+	for _, address := range addresses {
+		if address != c.current {
+			c.departures.LeaveServer(address)
+		}
+	}
+}
+
 // restoreInitialReplica returns to the initial replica once that answers with a view again. Without it, successive
 // failures or a rolling upgrade would move all members to one replica.
 func (c *Client) restoreInitialReplica(ctx context.Context, readiness protocol.Readiness) {
@@ -65,7 +84,7 @@ func (c *Client) restoreInitialReplica(ctx context.Context, readiness protocol.R
 	if isIntervalOver && c.current == c.initial {
 		c.returnCount, c.viewCount = max(0, c.returnCount-1), 0
 	}
-	address, isDue := c.initial, isIntervalOver && c.current != c.initial
+	address, isDue := c.initial, isIntervalOver && c.current != c.initial && !slices.Contains(c.slowServers, c.initial)
 	c.mutex.Unlock()
 	if isDue && !c.speeds.isSlow(address) && c.callReplica(ctx, address, initialStallTimeout, c.newViewRequest("", readiness), ignoreContent) == nil {
 		c.mutex.Lock()
@@ -153,6 +172,7 @@ func (c *Client) pollReplica(ctx context.Context, address string, stallTimeout t
 			c.excerptView.Store(new(view.View))
 		}
 		c.selectServers(ctx, &c.stores, view.Stores, protocol.RouteProbeStore)
+		c.avoidServers(view.SlowServers)
 	}
 	if err == nil && view.Member.ID != 0 {
 		c.speeds.setSlowestLink(view.SlowestLinkMbit)
@@ -185,48 +205,70 @@ type UploadResult struct {
 	TransferTime time.Duration
 }
 
-// SubmitTimedUpdate is SubmitUpdate with a measurement of the link.
-func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, update []byte) (result UploadResult, err error) {
-	message := newRequest(protocol.RouteSubmitUpdate, run)
+// SubmitTimedUpdate is SubmitUpdate with a measurement of the link. An upload whose server the client leaves continues beside
+// the one to the next server, because it may be nearly complete. The first receipt ends both.
+func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, update []byte) (UploadResult, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var firstResult atomic.Pointer[UploadResult]
+	upload := func(address string, stallTimeout time.Duration, isStore bool) error {
+		departure, failure := c.departures.WatchServer(address), make(chan error, 1)
+		go func() {
+			result, err := c.uploadUpdate(ctx, address, stallTimeout, isStore, run, update)
+			if err == nil && firstResult.CompareAndSwap(nil, &result) {
+				defer cancel()
+			}
+			failure <- err
+		}()
+		select {
+		case err := <-failure:
+			return err
+		case <-departure.Done():
+			return ErrSlowTransfer
+		}
+	}
+	isAnswered, err := c.uploadToStores(ctx, upload)
+	if !isAnswered {
+		err = c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
+			if _, hasView := c.viewAddresses.Load(address); !hasView && c.config.AddRevocations != nil {
+				if _, err := c.pollReplica(ctx, address, stallTimeout, "", protocol.ReadinessReady); err != nil {
+					return err
+				}
+			}
+			return upload(address, stallTimeout, false)
+		})
+	}
+	if result := firstResult.Load(); result != nil {
+		return *result, nil
+	}
+	return UploadResult{}, err
+}
+
+// uploadUpdate is one attempt of SubmitTimedUpdate.
+func (c *Client) uploadUpdate(ctx context.Context, address string, stallTimeout time.Duration, isStore bool, run protocol.RunID, update []byte) (result UploadResult, err error) {
+	message, startTime := newRequest(protocol.RouteSubmitUpdate, run), time.Now()
 	message.setContent(update)
-	message.onResponse = func(header http.Header, duration time.Duration) {
+	message.isForCache, message.onResponse = isStore, func(header http.Header, duration time.Duration) {
 		heldSeconds, _ := strconv.ParseFloat(header.Get(protocol.HeaderHeldSeconds), 64) // An absent header means 0.
 		result.TransferTime = duration - protocol.ConvertSeconds(heldSeconds)
 	}
-	expected := digest.ComputeSHA256(update)
-	decodeReceipt := func(content []byte) (err error) {
+	err = c.callReplica(ctx, address, stallTimeout, message, func(content []byte) (err error) {
 		if err = json.Unmarshal(content, &result.Signed); err != nil {
 			return err
 		}
 		if result.Receipt, err = result.Signed.VerifyMessage(c.GetKeyChain().GetNewestEpoch().Key); err != nil {
 			return err
 		}
-		if result.Receipt.Update != expected {
+		if expected := digest.ComputeSHA256(update); result.Receipt.Update != expected {
 			return fmt.Errorf("receipt is for update %s, expected %s", result.Receipt.Update, expected)
 		}
 		return nil
-	}
-	upload := func(address string, stallTimeout time.Duration, message request) error {
-		startTime := time.Now()
-		err := c.callReplica(ctx, address, stallTimeout, message, decodeReceipt)
-		if path := (transferPath{address: address, isUpload: true}); err == nil {
-			c.recordTransfer(path, transfer{message.contentSize, max(0, result.TransferTime-roundTripAllowance)})
-		} else if ctx.Err() != nil { // An upload that outlasts its round is canceled.
-			c.recordTransfer(path, transfer{message.contentSize, time.Since(startTime)})
-		}
-		return err
-	}
-	if isAnswered, err := c.uploadToStores(ctx, message, upload); isAnswered {
-		return result, err
-	}
-	err = c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
-		if _, hasView := c.viewAddresses.Load(address); !hasView && c.config.AddRevocations != nil {
-			if _, err := c.pollReplica(ctx, address, stallTimeout, "", protocol.ReadinessReady); err != nil {
-				return err
-			}
-		}
-		return upload(address, stallTimeout, message)
 	})
+	if path := (transferPath{address: address, isUpload: true}); err == nil {
+		c.recordTransfer(path, transfer{message.contentSize, max(0, result.TransferTime-roundTripAllowance)})
+	} else if ctx.Err() != nil { // An upload that outlasts its round is canceled.
+		c.recordTransfer(path, transfer{message.contentSize, time.Since(startTime)})
+	}
 	return result, err
 }
 

@@ -79,6 +79,8 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 	}
 	if message.isDownload {
 		timer.getDownloadTime = func() *time.Time { return nil }
+		stop := context.AfterFunc(c.departures.WatchServer(address), func() { cancel(ErrSlowTransfer) })
+		context.AfterFunc(ctx, func() { stop() })
 	}
 	onRead := func(received transfer) bool {
 		if message.isDownload && received.byteCount > 0 {

@@ -26,14 +26,13 @@ func (c *Client) DrainStore(ctx context.Context, name string) error {
 
 // uploadToStores tries the usable stores until one answers conclusively. It repeats that while they ask for a retry, because
 // an election would otherwise send all members to the coordinators.
-func (c *Client) uploadToStores(ctx context.Context, message request, upload func(string, time.Duration, request) error) (isAnswered bool, _ error) {
-	message.isForCache = true
+func (c *Client) uploadToStores(ctx context.Context, upload func(address string, stallTimeout time.Duration, isStore bool) error) (isAnswered bool, _ error) {
 	for range storePassCount {
 		stores := c.stores.listUsableAddresses()
 		// A slow store goes last, but before the coordinators, whose links carry the consensus.
 		slices.SortStableFunc(stores, func(left, right string) int { return cmp.Compare(c.speeds.getSpeed(right), c.speeds.getSpeed(left)) })
 		for _, address := range stores {
-			err := upload(address, c.getFirstStallTimeout(), message)
+			err := upload(address, c.getFirstStallTimeout(), true)
 			if ctx.Err() != nil && !protocol.IsConclusive(err) {
 				return true, fmt.Errorf("%w: %w; last failure: %s: %w", ErrUnreachable, ctx.Err(), address, err)
 			}

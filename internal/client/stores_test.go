@@ -72,3 +72,50 @@ func TestUploadTriesBothStoresBeforeACoordinator(t *testing.T) {
 		})
 	}
 }
+
+func TestUploadIsRepeatedBesideTheOneToASlowStore(t *testing.T) {
+	key, update := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), []byte("update")
+	receipt, err := protocol.SignMessage(key, protocol.Receipt{Update: digest.ComputeSHA256(update), Outcome: protocol.OutcomeSaved})
+	require.NoError(t, err)
+	for answeringIndex := range 2 {
+		var view atomic.Pointer[protocol.View]
+		var addresses []string
+		var httpClient *http.Client
+		arrivals, release := make(chan int, 2), make(chan struct{})
+		for index := range 3 {
+			server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if _, _ = io.Copy(io.Discard, request.Body); request.Method != http.MethodPost {
+					_ = json.NewEncoder(writer).Encode(view.Load())
+				} else if arrivals <- index; index == answeringIndex {
+					<-release
+					_ = json.NewEncoder(writer).Encode(receipt)
+				} else {
+					<-request.Context().Done()
+				}
+			}))
+			t.Cleanup(server.Close)
+			addresses, httpClient = append(addresses, server.Listener.Addr().String()), server.Client()
+		}
+		member := client.NewClient(client.Config{
+			HTTP: httpClient, CacheHTTP: httpClient, Coordinators: addresses[2:], Keys: protocol.KeyChain{ClusterKey: key.Public().(ed25519.PublicKey)},
+			ExtraStallTime: time.Hour,
+		})
+		readView := func(next protocol.View) {
+			view.Store(&next)
+			_, err := member.GetView(t.Context(), "")
+			require.NoError(t, err)
+		}
+		readView(protocol.View{Stores: addresses[:2]})
+		require.Eventually(t, func() bool { return member.CountUsableStores() == 2 }, time.Minute, time.Millisecond)
+		result := make(chan error)
+		go func() {
+			_, _, err := member.SubmitUpdate(t.Context(), protocol.RunID{}, update)
+			result <- err
+		}()
+		require.Equal(t, 0, <-arrivals)
+		readView(protocol.View{Stores: addresses[1:2], SlowServers: addresses[:1]})
+		require.Equal(t, 1, <-arrivals)
+		close(release)
+		require.NoError(t, <-result)
+	}
+}

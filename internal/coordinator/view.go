@@ -133,8 +133,12 @@ func (v *viewService) completeView(view round.View) (_ protocol.View, err error)
 	view.Caches = v.caches.assignCaches(view.View, v.config.LinkMbit)
 	if view.Member.ID != 0 {
 		v.machine.readState(func(state *round.State) {
-			view.Stores, view.Caches = state.Stores.ListUploadAddresses(view.Member.ID), state.Stores.MoveSlowStoresLast(view.Caches)
+			view.Stores, view.SlowServers = state.Stores.ListUploadAddresses(view.Member.ID), state.Stores.ListSlowAddresses()
 		})
+		view.SlowServers = slices.DeleteFunc(view.SlowServers, func(address string) bool {
+			return v.config.MemberAddress != "" && slices.Contains(v.peers.listCoordinators(), address)
+		})
+		view.Caches = slices.DeleteFunc(view.Caches, func(address string) bool { return slices.Contains(view.SlowServers, address) })
 	}
 	if view.UnsignedDisclosure != nil {
 		view.Disclosure, err = signMessage(v.keys, *view.UnsignedDisclosure)

@@ -185,12 +185,12 @@ func fetchFromStores[T any](ctx context.Context, w *Worker, directory placement.
 	if count := len(payload.Stores); count > 0 && count < len(sources) {
 		namedContext, cancel := context.WithTimeout(ctx, namedStoresTimeout)
 		defer cancel()
-		if result, err := wait.FetchHedged(namedContext, &w.hedger, sources[:count], fetch); err == nil {
+		if result, err := wait.FetchHedged(namedContext, &w.Hedger, sources[:count], fetch); err == nil {
 			return result, nil
 		}
 	}
 	for startTime := time.Now(); ; {
-		result, err := wait.FetchHedged(ctx, &w.hedger, sources, fetch)
+		result, err := wait.FetchHedged(ctx, &w.Hedger, sources, fetch)
 		if err == nil || time.Since(startTime) > readRetryPeriod || !wait.SleepForDuration(ctx, readRetryInterval) {
 			return result, err
 		}

@@ -32,7 +32,8 @@ type Worker struct {
 	// ListCoordinators returns their addresses, the nearest first. A process without a store reads from the nearest's replica.
 	ListCoordinators func() []string
 
-	hedger wait.Hedger
+	// Hedger orders the stores of each read.
+	Hedger wait.Hedger
 }
 
 // GetPartitioning validates assignment.

@@ -10,6 +10,8 @@ const (
 	// outlierFactor is the multiple of the other sessions' median by which the timeouts grow. A load that slows all sessions,
 	// or the leader, thus causes no duplicate work.
 	outlierFactor = 2
+	// A session counts as overtaken if the merge ends without it, and it has exceeded this share of a timeout.
+	overtakenShare = 1.5
 	// replacementFactor multiplies the lag timeout for each predecessor. A replacement starts with all updates to do, and
 	// replacing it in turn would add to the load that delays it.
 	replacementFactor = 4

@@ -75,7 +75,16 @@ func TestBackoffDoublesAndOnePunctualMergeDoesNotResetIt(t *testing.T) {
 	registry := &NewPool(PoolConfig{}).registry
 	var backoffs []float64
 	for _, isLate := range []bool{true, true, true, true, false, true, true, true, true} {
-		backoffs = append(backoffs, registry.recordSpeed("aggregator:1", isLate).Seconds())
+		backoffs = append(backoffs, registry.recordSpeed("aggregator:1", isLate, false).Seconds())
 	}
 	require.Equal(t, []float64{0, 15, 30, 60, 0, 60, 120, 240, 240}, backoffs)
+}
+
+func TestOvertakenAggregatorStaysSlowWithoutHeartbeats(t *testing.T) {
+	pool := NewPool(PoolConfig{})
+	pool.registry.recordHeartbeat(shard.Heartbeat{Address: "aggregator:1"})
+	pool.registry.recordSpeed("aggregator:1", true, true)
+	require.Equal(t, []string{"aggregator:1"}, pool.ListSlowAddresses())
+	pool.timeouts.liveness = -time.Second
+	require.Equal(t, []string{"aggregator:1"}, pool.ListSlowAddresses())
 }

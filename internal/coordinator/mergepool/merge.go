@@ -226,7 +226,7 @@ func (m *merge) finishPass() error {
 	for _, s := range m.sessions {
 		isLate := s.isLate(now, 1)
 		if m.ctx.Err() == nil && s.address != localAddress && len(s.predecessors) == 0 {
-			m.pool.recordSpeed(s.address, isLate && s.isReplaced)
+			m.pool.recordSpeed(s.address, isLate && s.isReplaced, s.isReplaced && s.isRunning() && s.isLate(now, overtakenShare))
 		}
 		if s.isReplaced || isLate || slices.Contains(m.isMissing, true) {
 			s.cancel()

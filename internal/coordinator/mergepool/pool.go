@@ -111,7 +111,7 @@ func (p *Pool) ListAggregators() []protocol.AggregatorStatus {
 	return p.registry.listHealth(p.timeouts.liveness)
 }
 
-// ListSlowAddresses returns the healthy aggregators that get no partitions, because they were repeatedly late.
+// ListSlowAddresses returns the aggregators that get no partitions, because they were late.
 func (p *Pool) ListSlowAddresses() []string {
 	_, slow := p.registry.divideWorkers(p.timeouts.liveness)
 	return slow
@@ -187,8 +187,8 @@ func (p *Pool) excludeAggregator(address, reason string) {
 	p.registry.excludeAggregator(address, reason)
 }
 
-func (p *Pool) recordSpeed(address string, isLate bool) {
-	if period := p.registry.recordSpeed(address, isLate); period > 0 {
-		p.config.Logger.Warn("an aggregator is repeatedly late, and gets no partitions for a while", "aggregator", address, "seconds", period.Seconds())
+func (p *Pool) recordSpeed(address string, isLate, isOvertaken bool) {
+	if period := p.registry.recordSpeed(address, isLate, isOvertaken); period > 0 {
+		p.config.Logger.Warn("an aggregator is late, and gets no partitions for a while", "aggregator", address, "seconds", period.Seconds())
 	}
 }

@@ -17,8 +17,8 @@ const (
 	retentionPeriod = 10 * time.Minute
 	// exclusionPeriod is how long an aggregator that returned wrong sums receives no partitions, unless it restarts.
 	exclusionPeriod = time.Hour
-	// An aggregator that is late in a second merge gets no partitions for initialBackoff. Each further late merge doubles that
-	// time, up to maximumLateCount, and each punctual one halves it.
+	// An aggregator gets no partitions for initialBackoff once its replacements have overtaken it, or it fails a second merge.
+	// Each further late merge doubles that time, up to maximumLateCount, and each punctual one halves it.
 	initialBackoff   = 15 * time.Second
 	maximumLateCount = 6
 )
@@ -102,10 +102,13 @@ func (r *registry) excludeAggregator(address, reason string) {
 }
 
 // recordSpeed takes the outcome of one merge, and returns the time for which the aggregator gets no partitions.
-func (r *registry) recordSpeed(address string, isLate bool) (backoff time.Duration) {
+func (r *registry) recordSpeed(address string, isLate, isOvertaken bool) (backoff time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	record := r.records[address]
+	if isOvertaken {
+		record.lateCount = max(record.lateCount, 1)
+	}
 	if !isLate {
 		record.lateCount = max(record.lateCount-1, 0)
 	} else if record.lateCount = min(record.lateCount+1, maximumLateCount); record.lateCount >= 2 {
@@ -143,15 +146,11 @@ func (r *registry) listWorkers(timeout time.Duration) []string {
 func (r *registry) divideWorkers(timeout time.Duration) (punctual, slow []string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	healthy := slices.DeleteFunc(slices.Sorted(maps.Keys(r.records)), func(address string) bool { return r.records[address].getProblem(timeout) != "" })
-	for _, address := range healthy {
-		if time.Now().Before(r.records[address].backoffEnd) {
-			slow = append(slow, address)
-		} else {
-			punctual = append(punctual, address)
-		}
-	}
-	if len(healthy) > 2 && len(punctual) < len(slow) { // The cause is common, and the rest could not do the work of so many.
+	addresses := slices.Sorted(maps.Keys(r.records))
+	isSlow := func(address string) bool { return time.Now().Before(r.records[address].backoffEnd) }
+	healthy := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return r.records[address].getProblem(timeout) != "" })
+	punctual, slow = slices.DeleteFunc(slices.Clone(healthy), isSlow), slices.DeleteFunc(addresses, func(address string) bool { return !isSlow(address) })
+	if len(healthy) > 2 && 2*len(punctual) < len(healthy) { // The cause is common, and the rest could not do the work of so many.
 		return healthy, nil
 	}
 	return punctual, slow

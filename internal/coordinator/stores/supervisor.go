@@ -36,7 +36,7 @@ type Config struct {
 	// ListNodes returns the name of each coordinator and "" for each healthy aggregator, by address, and
 	// placement.Observation.Successors.
 	ListNodes func() (names, successors map[string]string)
-	// ListSlowAddresses returns placement.Observation.SlowAddresses.
+	// ListSlowAddresses returns the aggregators that were late in a merge.
 	ListSlowAddresses func() []string
 	// Exchange sends an assignment to the node with the given address and name, which may be this one.
 	Exchange        func(ctx context.Context, address, name string, assignment placement.Assignment) (placement.Response, error)
@@ -105,7 +105,7 @@ func (s *Supervisor) SuperviseStores(ctx context.Context, isLeader bool) error {
 	nodes, successors := s.config.ListNodes()
 	directory := s.GetDirectory()
 	observation, isComplete := s.observeStores(ctx, directory, listAddresses(directory, nodes))
-	observation.ReplicaCount, observation.Successors, observation.SlowAddresses = s.config.ReplicaCount, successors, s.config.ListSlowAddresses()
+	observation.ReplicaCount, observation.Successors = s.config.ReplicaCount, successors
 	next, isChanged := directory.PlanRevision(observation)
 	if !isComplete || !isChanged {
 		return nil
@@ -136,12 +136,15 @@ func (s *Supervisor) observeStores(ctx context.Context, directory placement.Dire
 		}
 	}
 	s.startExchanges(ctx, directory.Revision, names)
-	observation := placement.Observation{Responses: map[string]placement.Response{}, Abandoned: map[string]bool{}}
+	observation := placement.Observation{Responses: map[string]placement.Response{}, Abandoned: map[string]bool{}, SlowAddresses: s.config.ListSlowAddresses()}
 	silenceLimit, isComplete := s.getSilenceLimit(), true
 	for address, name := range names {
 		known := s.contacts[address]
 		listed, isListed := directory.FindStore(name)
 		known.isSilent = known.isSilent || !known.silenceStart.IsZero() && time.Since(known.silenceStart) > silenceLimit
+		if known.longestDuration > silenceLimit && time.Since(known.longestTime) < silenceMemory { // Otherwise it would return with each answer.
+			observation.SlowAddresses = append(observation.SlowAddresses, address)
+		}
 		switch response := known.response; {
 		case known.isSilent:
 		case response.Name == "":

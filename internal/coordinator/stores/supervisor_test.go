@@ -112,9 +112,23 @@ func TestSlowStoreTakesNoUploadsWhileItsReplicaHasAnother(t *testing.T) {
 		}
 		stores := listTargets()
 		require.Equal(t, stores[1:], listTargets("aggregator-0"))
-		require.Equal(t, []string{"other", "aggregator-0"}, l.state.Stores.MoveSlowStoresLast([]string{"aggregator-0", "other"}))
+		require.Equal(t, []string{"aggregator-0"}, l.state.Stores.ListSlowAddresses())
 		require.Equal(t, stores, listTargets())
 		require.Len(t, listTargets("aggregator-0", "aggregator-1", "aggregator-2", "aggregator-3"), len(stores))
+	})
+}
+
+func TestStoreThatAnswersLateDoesNotReturnWithEachAnswer(t *testing.T) {
+	runLeader(t, func(l *testLeader) {
+		l.delays["aggregator-0"] = 3 * time.Second
+		l.runFor(4 * time.Second)
+		delete(l.delays, "aggregator-0")
+		for range 50 {
+			l.runFor(time.Second)
+			require.Equal(t, []string{"aggregator-0"}, l.state.Stores.ListSlowAddresses())
+		}
+		l.runFor(silenceMemory)
+		require.Empty(t, l.state.Stores.ListSlowAddresses())
 	})
 }
 

@@ -24,7 +24,7 @@ type Store struct {
 	IsUnavailable bool `json:"is_unavailable,omitzero"`
 	// IsAbandoned is true once that has lasted so long that the other stores of its replica should fetch its payloads.
 	IsAbandoned bool `json:"is_abandoned,omitzero"`
-	// IsSlow is true while the leader gives the store no partitions to merge, because it was repeatedly late.
+	// IsSlow is true for a while after the store was late in a merge or in an answer to the leader.
 	IsSlow bool `json:"is_slow,omitzero"`
 	// IsLeaving is true for a store that is being removed, and IsDrained once the other stores of its replica have its payloads.
 	IsLeaving bool `json:"is_leaving,omitzero"`
@@ -131,11 +131,11 @@ func (d Directory) ListTargets() Targets {
 	return targets
 }
 
-// MoveSlowStoresLast returns addresses with those of slow stores at the end.
-func (d Directory) MoveSlowStoresLast(addresses []string) []string {
+// ListSlowAddresses returns the addresses of the slow and the unavailable stores.
+func (d Directory) ListSlowAddresses() (addresses []string) {
 	for _, store := range d.Stores {
-		if index := slices.Index(addresses, store.Address); store.IsSlow && index >= 0 {
-			addresses = append(slices.Delete(addresses, index, index+1), store.Address)
+		if store.IsSlow || store.IsUnavailable {
+			addresses = append(addresses, store.Address)
 		}
 	}
 	return addresses
@@ -177,16 +177,18 @@ func (d Directory) ListCandidates(origin string, member uint32) Targets {
 	return targets
 }
 
-// ListUploadAddresses returns the aggregators, of two replicas if possible, to which member should upload, or none if its
-// store in every replica is the coordinator.
+// ListUploadAddresses returns the aggregators, of two replicas if possible, to which member should upload. The replicas take
+// the members in turn, and the result is empty if the member's store in its own replica is the coordinator.
 func (d Directory) ListUploadAddresses(member uint32) (addresses []string) {
 	targets := d.ListTargets()
-	for _, replica := range slices.Sorted(maps.Keys(targets)) {
-		if store := targets[replica][d.getStoreIndex(member)%len(targets[replica])]; !store.IsCoordinator() {
+	for _, replica := range rotateSlice(slices.Sorted(maps.Keys(targets)), int(member)) {
+		if store := targets[replica][d.getStoreIndex(member)%len(targets[replica])]; store.IsCoordinator() && addresses == nil {
+			return nil
+		} else if !store.IsCoordinator() && !store.IsSlow {
 			addresses = append(addresses, store.Address)
 		}
 	}
-	return rotateSlice(addresses, int(member))[:min(len(addresses), 2)]
+	return addresses[:min(len(addresses), 2)]
 }
 
 // ListAssignedStores returns the one store of each replica that must have the payload: the one that the payload names
@@ -216,7 +218,7 @@ func (d Directory) ListSources(payload Payload, reader string) []Store {
 	own, _ := d.FindStore(reader)
 	getRank := func(store Store) (rank int) {
 		isNamed := slices.Contains(payload.Stores, store.Name) || len(payload.Stores) == 0 && store.IsCoordinator()
-		for _, isWorse := range []bool{store.IsUnavailable, !isNamed, store.Replica != own.Replica, store.Name != reader} {
+		for _, isWorse := range []bool{store.IsUnavailable, !isNamed, store.IsSlow && store.Name != reader, store.Replica != own.Replica, store.Name != reader} {
 			if rank *= 2; isWorse {
 				rank++
 			}

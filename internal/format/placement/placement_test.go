@@ -159,3 +159,11 @@ func TestReaderAsksItsOwnReplicaFirstAndAnUnavailableStoreLast(t *testing.T) {
 	require.Equal(t, "aggregator-1-1", sources[len(directory.Stores)-1])
 	require.Equal(t, "coordinator-1", directory.ListSources(Payload{}, "aggregator-1-0")[0].Name)
 }
+
+func TestStoreOfALostCoordinatorTakesOnlyItsReplicasShareOfTheUploads(t *testing.T) {
+	directory, uploadCounts := newDirectory(1, 1, 1).markUnavailable("coordinator-1"), map[string]int{}
+	for member := range uint32(600) {
+		uploadCounts[append(directory.ListUploadAddresses(member), "a coordinator")[0]]++
+	}
+	require.Equal(t, map[string]int{"aggregator-1-0": 200, "aggregator-2-0": 100, "aggregator-3-0": 100, "a coordinator": 200}, uploadCounts)
+}

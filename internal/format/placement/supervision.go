@@ -62,7 +62,7 @@ type Observation struct {
 	Responses map[string]Response
 	// Abandoned has the stores that have been unavailable for long.
 	Abandoned map[string]bool
-	// SlowAddresses are those of the aggregators that are repeatedly late.
+	// SlowAddresses are those of the stores that have recently been late.
 	SlowAddresses []string
 	// Successors maps each coordinator that is a member to the one that is replacing it, or to "".
 	Successors map[string]string

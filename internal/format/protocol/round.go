@@ -69,6 +69,8 @@ type View struct {
 	Caches []string `json:"caches,omitempty"`
 	// Stores are likewise the member's aggregators for RouteSubmitUpdate.
 	Stores []string `json:"stores,omitempty"`
+	// SlowServers are those that the member should avoid, also for its transfers in progress.
+	SlowServers []string `json:"slow_servers,omitempty"`
 	// Revocations has the certificates that the member must refuse from now on.
 	Revocations Revocations `json:"revocations,omitempty"`
 	// KeyEpoch is the Number of the newest KeyEpoch. A change changes Tag.

@@ -82,14 +82,21 @@ func (h *Hedger) orderSources(sources []string) (_ []string, delay time.Duration
 // recordFetch demotes the earlier sources that have not answered. A failure costs no time, and needs no demotion.
 func (h *Hedger) recordFetch(duration time.Duration, earlierSources []string, failures []error) {
 	h.mutex.Lock()
-	defer h.mutex.Unlock()
 	h.typicalDuration += (duration - h.typicalDuration) / durationSmoothing
+	h.mutex.Unlock()
+	for index, source := range earlierSources {
+		if failures[index] == nil {
+			h.DemoteSource(source)
+		}
+	}
+}
+
+// DemoteSource makes the next fetches ask source last.
+func (h *Hedger) DemoteSource(source string) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	if h.demotionTimes == nil {
 		h.demotionTimes = map[string]time.Time{}
 	}
-	for index, source := range earlierSources {
-		if failures[index] == nil {
-			h.demotionTimes[source] = time.Now()
-		}
-	}
+	h.demotionTimes[source] = time.Now()
 }

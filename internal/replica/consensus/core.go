@@ -231,7 +231,7 @@ func (c *Core) RefuseMessage(message Message) {
 }
 
 func (c *Core) receiveRaft(message *raftpb.Message) {
-	if c.recovery != nil && c.recovery.isForbidden(message) {
+	if c.recovery != nil && c.recovery.isForbidden(message) || message.GetTerm() == c.term && c.isDeposed(message.GetFrom()) {
 		return
 	}
 	c.observeElectionMessage(message)

@@ -129,6 +129,7 @@ func (c *Core) tickElection() {
 		c.tickMeasurement()
 		return
 	}
+	c.judgeLeaderLinks()
 	if election.silentTicks++; election.silentTicks >= c.getElectionTicks() {
 		_ = c.node.ForgetLeader() // never fails
 	}

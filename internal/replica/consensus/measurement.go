@@ -21,6 +21,7 @@ const (
 	measurementTimeout = 10 * time.Second
 
 	// The sample is a sixteenth of the blobs that the log has gained since the last measurement with any, within these limits.
+	// It at most doubles, so that it does not follow a checkpoint.
 	minimumSampleSize, maximumSampleSize = 32 << 10, 1 << 20
 
 	// A share of a step exceeds slowFactor times the follower's duration plus slowMargin. The leader loses that share of the measurement's time.
@@ -67,6 +68,12 @@ func (m Measurement) getLongestDuration() time.Duration {
 type measurementState struct {
 	Measurement
 	startTick int
+	// lossLimit is the time that the leader's links may lose in this measurement alone. It grows from a third of the tolerance
+	// with the sample, because a successor repeats the work on the blobs.
+	lossLimit time.Duration
+	// A follower ignores deposedLeader until deposalEndTick, because of the measurement deposalID.
+	deposedLeader, deposalID uint64
+	deposalEndTick           int
 
 	// The other fields apply to the leader.
 	isRunning  bool
@@ -85,6 +92,7 @@ type measurementState struct {
 func (c *Core) startMeasurement(started Measurement) {
 	started.Durations = [StepCount]time.Duration{}
 	c.measurement.Measurement, c.measurement.startTick, c.output.Measurement = started, c.tickCount, &started
+	c.measurement.lossLimit = started.Tolerance/3 + started.Tolerance*time.Duration(started.SampleSize)/maximumSampleSize
 }
 
 // CompleteStep reports that a step of the Measurement with the given id has taken duration.
@@ -129,7 +137,7 @@ func (c *Core) tickMeasurement() {
 		own.isRunning, own.startIndex = true, c.storage.lastIndex
 		c.startMeasurement(Measurement{
 			ID:         uint64(c.tickCount) + c.term<<32,
-			SampleSize: min(max(cmp.Or(blobBytes/16, own.SampleSize), minimumSampleSize), maximumSampleSize), Tolerance: max(own.Tolerance, initialTolerance),
+			SampleSize: max(min(cmp.Or(blobBytes/16, own.SampleSize), 2*own.SampleSize, maximumSampleSize), minimumSampleSize), Tolerance: max(own.Tolerance, initialTolerance),
 		})
 		c.broadcastHealth()
 	}
@@ -184,6 +192,26 @@ func (c *Core) judgeMeasurement() {
 			own.lostTime = 0
 		}
 	}
+}
+
+// judgeLeaderLinks runs on a follower. A transfer would have to cross the leader's slow link, so the follower ignores that
+// leader as if it were silent. An election follows only if a majority does the same.
+func (c *Core) judgeLeaderLinks() {
+	own, reported := &c.measurement, c.election.health[c.leader].Measurement
+	lostTime := c.getDurationSince(own.startTick) - slowFactor*(own.Durations[StepLinks]+c.getExtraTimeout()) - slowMargin
+	if c.leader == raft.None || own.ID>>32 != c.term || own.ID == own.deposalID || !own.isFinished() || reported.Durations[StepLinks] != 0 || lostTime <= own.lossLimit {
+		return
+	}
+	c.config.Logger.Warn("ignoring the leader, whose links are slow", "leader", c.leader, "lost_seconds", lostTime.Seconds())
+	own.deposedLeader, own.deposalID, own.deposalEndTick, own.Tolerance = c.leader, own.ID, c.tickCount+3*electionTicks/2, 2*own.Tolerance
+	c.election.countdown = c.getCampaignStagger()
+	_ = c.node.ForgetLeader() // never fails
+}
+
+// isDeposed reports whether the follower ignores the leadership of peer.
+func (c *Core) isDeposed(peer uint64) bool {
+	own := &c.measurement
+	return peer == own.deposedLeader && c.tickCount < own.deposalEndTick && own.deposalID>>32 == c.term
 }
 
 // hasRecentlyResigned makes a slow replica campaign later than the others.

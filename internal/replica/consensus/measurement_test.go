@@ -82,6 +82,30 @@ func TestSlowLeaderIsReplacedOnce(t *testing.T) {
 	}
 }
 
+// The messages still arrive within the election timeout, and a transfer would need several of them.
+func TestFollowersReplaceALeaderWhoseLinksDelayEveryMessage(t *testing.T) {
+	for seed := range uint64(8) {
+		s := newSimulator(seed, 3+2*int(seed%2))
+		s.latency = 40 * time.Millisecond
+		leader, followers := s.startCluster(t)
+		delayLinks := func(follower *simulatedReplica) {
+			s.linkDelays[link{leader.id, follower.id}], s.linkDelays[link{follower.id, leader.id}] = 600*time.Millisecond, 600*time.Millisecond
+		}
+		term := s.getLastTerm()
+		delayLinks(followers[0])
+		s.runLoad(20 * time.Second)
+		require.Equal(t, term, s.getLastTerm(), "expected no election for one slow link")
+		for _, follower := range followers {
+			delayLinks(follower)
+		}
+		s.runLoad(3 * time.Second)
+		require.NotEqual(t, leader.id, s.findLeader().id, "seed %d", seed)
+		term = s.getLastTerm()
+		s.runLoad(time.Minute)
+		require.Equal(t, term, s.getLastTerm())
+	}
+}
+
 func TestSlowFollowerOrSlowClusterCausesNoElection(t *testing.T) {
 	runSlowdownScenarios(t, func(t *testing.T, s *simulator, slowDown func(*simulatedReplica, time.Duration)) {
 		_, followers := s.startCluster(t)
