@@ -337,7 +337,9 @@ func (t *Trainer) addDelta(task *agent.Task, plan recipe.Plan, records []agent.L
 		if record.Event == agent.EventAccepted && record.Round == task.Round {
 			break
 		}
-		if t.ledger.HasOutbox = record.Event == agent.EventSelected; record.Event == agent.EventSaved {
+		// Several deltas can be accepted while one update is unresolved.
+		t.ledger.HasOutbox = record.Event == agent.EventSelected || record.Event == agent.EventAccepted && (t.ledger.HasOutbox || !record.Update.IsZero())
+		if record.Event == agent.EventSaved {
 			t.subtractSavedUpdates(record.Round)
 		}
 	}
