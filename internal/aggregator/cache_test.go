@@ -268,11 +268,11 @@ func TestFillingCacheKeepsItsHeartbeatsUntilItHasContent(t *testing.T) {
 func TestCachesFetchAnAnnouncedBlobFromItsAnnouncer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newTestNetwork(3, 6)
-		n.startHeartbeats(t)
 		n.handlers["leader:1"] = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			index, _ := strconv.Atoi(path.Base(request.URL.Path))
 			_, _ = writer.Write(n.content[index*shard.ChunkSize : min((index+1)*shard.ChunkSize, len(n.content))])
 		})
+		n.startHeartbeats(t)
 		for _, server := range n.servers {
 			server.cache.applyReply("leader:1", shard.CacheState{}, shard.HeartbeatReply{Caches: *server.cache.caches.Load(), NewestIndex: &n.index})
 		}
