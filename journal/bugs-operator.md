@@ -314,3 +314,20 @@ The first of them also confirmed that the finder's `restart` scenario now fails 
 **Cost.** One more request per replica and check. `cluster restart` now stops at such a link too. `status` still shows the links of one replica.
 
 **Test.** `TestWaitFailsWhileTwoFollowersCannotReachEachOther`.
+
+## `run continue --objective chat` stopped a run whose model has no chat template
+
+**Cause.** Only `save_initial_adapter` sees the tokenizer, and the command never asks it.
+
+**Fix.** `sparsemerge.json` records `has_chat_template`, and the command checks it before it stops the run. The key is inside `base_model_config`, because trainers of 0.5.0 refuse an unknown field
+but ignore an unknown key there. Inferring the template from stored conversations would have refused `--no-rehearsal` and reasoning models. Adapters of 0.5.0 lack the key, and are not checked.
+
+**Test.** `test_continuation_with_conversations_needs_a_chat_template`.
+
+## A trainer with a mistyped `--run` waited for good
+
+**Fix.** `member check` fails if coordinators answer and none knows the experiment for this member, and the trainer asks before it creates the experiment's directory.
+
+**Cost.** A trainer can no longer start before its experiment exists. During an outage it still creates the directory and waits.
+
+**Test.** `test_trainer_refuses_an_unknown_experiment_and_creates_no_directory`.

@@ -217,6 +217,8 @@ changed the plan of an existing test, whose statistics have 0.42. [The correctio
 
 **Fix.** When a limit starts, the `minimum_updates` members with the least evidence keep their full weight. Members that are away count, or a limited minority could train alone meanwhile.
 
-**Still open.** The same cycle occurs while members that could replace the limited one are in the roster but send nothing, and the senders are a majority.
+**Silent members.** The same cycle remained while members that could replace the limited one sent nothing. Those that are away or have missed three rounds in a row now replace nobody, if the others are a majority,
+which is the condition under which an empty round would end the limit anyway. Counting only the screened round's members was rejected, because a member that merely missed its quorum would shield an attacker.
+Members that fall silent after a limit has started still cause empty rounds in their first three.
 
-**Test.** `TestScreeningStartsNoLimitThatLeavesFewerThanMinimumUpdates`.
+**Tests.** `TestScreeningStartsNoLimitThatLeavesFewerThanMinimumUpdates`, `TestNoLimitStartsThatASilentMinorityWouldHaveToReplace` and `TestLimitsStartWhileMostMembersAreSilent`.

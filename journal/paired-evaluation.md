@@ -118,3 +118,22 @@ The run of eight trainers was repeated with this sample and an early form of the
 | 2: `run continue`, 14 rounds | 2 killed and 2 stopped at version 7, and restarted after the end | 2.709 to 2.785, higher for all eight | The start, decided by the four that remained |
 
 All members had identical files after each run. **The refresh again gained nothing.** It restarts with full steps, and had only a few of them per member to anneal.
+
+## The acceptance run with the final rehearsal
+
+The same procedure, once, at `1db21a8e`, before the finer preconditioner. Eight trainers with one thread each shared about five cores, and for part of run 1 less than one, so 5 of its 35 rounds were empty
+and it trained only 97,000 tokens. Each had 23 to 72 contracts, and got a third more before the refresh. `deadline_seconds` was 90 and then 40; the other settings were the defaults.
+The test loss is on the middle 256 tokens of 50 other contracts, in float32 through PEFT. Counts are answers that end within 200 tokens, greedy and at temperature 0.7.
+The *other form* is "I need one sentence about ... for our supplier agreement", which no earlier run had used.
+
+| Adapter | Test loss | 16 drafts | 16 of the other form | Members' decision |
+| --- | --- | --- | --- | --- |
+| None | 3.107 | 15, 14 | 16, 16 | |
+| Run 1: 30 rounds | 2.846 | 15, 15 | 16, 16 | Accepted. The held-out loss fell for all eight, by 0.09 to 0.33 |
+| The last version of run 2: `run continue`, 16 rounds, 2 trainers killed and 2 stopped after 7 | 2.892 | 9, 13 | 15, 16 | Rejected by the four that remained, for its loss and for a damage of 1.30 |
+
+Run 2 delivered its start. The eight members' files were identical after each run, also those of the four that restarted after the end, and within 4e-6 of the export.
+No weight was limited, and no member lost its state. **The check found real damage:** the rejected version ended 9 drafts.
+
+**The refresh gained nothing for the third time,** now with new contracts too. Its members trained 35,000 tokens in all, while the planned change rises as a run gets shorter.
+A long refresh, and one with a lower `learning.gain`, were not tried.
