@@ -20,6 +20,23 @@ The longest pause was 7.5 s after a power loss, and 5.0 s after the loss of one 
 **The checker reported 33 violations, all false.** Each was the second round after a change of shift, which closes empty when too few of its roster remain. The checker now accepts that.
 With that and the new timeouts, 6,000 rounds with one pass over the faults had no violation on three cores: 102 to 107 MB in a server after the first tenth, and rounds of 0.11 to 0.13 s.
 
+### Its repetition
+
+The same command at `2447142d`, with the new timeouts: 20,000 rounds and 207 faults in 75 minutes, without a violation. The machine had a load of 100 to 600 on 32 cores, and the first processes started with 30 threads.
+
+| Up to version | 3,323 | 5,587 | 7,317 | 9,130 | 10,895 | 13,505 | 14,503 | 15,595 | 18,402 | 20,021 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Largest server, MB | 210 | 249 | 204 | 237 | 252 | 261 | 263 | 267 | 260 | 226 |
+| Its disk, MB | 12.3 | 14.5 | 17.5 | 19.5 | 22.5 | 25.8 | 27.0 | 28.6 | 33.6 | 34.6 |
+| Largest agent, MB | 53 | 53 | 49 | 51 | 49 | 52 | 51 | 58 | 53 | 51 |
+| Median round, s | 0.11 | 0.18 | 0.26 | 0.24 | 0.16 | 0.16 | 0.39 | 0.36 | 0.13 | 0.26 |
+
+The two slow tenths are those of the highest load.
+
+**A member missed 66 rounds in a row,** which is 5 s, while its coordinator was cut off from its peers. The same fault paused the rounds for 5.0 s. That coordinator keeps an upload, with heartbeats, while each of two
+attempts at a copy waits 3 s; the member's views had long moved on, but its upload had not. The earlier streak of 28 rounds is the same 5 s at that run's pace. An upload now
+[follows the member](slow-servers.md#the-timeline-of-the-long-round) to its new coordinator, and the two faults paused the rounds for 1.2 and 0.2 s.
+
 ## Release 0.5.0
 
 Both runs used the command in `docs/guarantees.md` at `d57483a`, on 8 and 6 AMD EPYC cores, beside other jobs on the other cores.

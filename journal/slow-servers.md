@@ -48,3 +48,51 @@ A slow follower costs no commit. Its members leave by their own measurements, an
 
 **A lagging follower still answers no view or download.** It lags on the entry that publishes a version, so it lacks what members ask for next, and only a current roster may admit a member.
 Its store keeps accepting copies and serving slices. Serving caches while lagging was rejected, because any answer renews their lease.
+
+## The timeline of the long round
+
+Every HTTP request of every process was traced, with 100 members, 4M parameters, `--stores 1` and servers of 100 Mbit/s, on four cores of a busy machine. Times are seconds
+after the fault, which comes at the peak of the uploads; a healthy round is published at about 1.8. Each column is one run.
+
+| The leader's link falls to a twentieth | Before | Tolerance of 0.5 s | Followers decide (rounds of 5 s) | Limit |
+| --- | --- | --- | --- | --- |
+| Decision | 2.2 | 1.5 | 1.35 | 1.0, or a stall of 0.7 s causes an election |
+| New leader | 2.6 | 3.8 | 1.6 | 0.2 more: two round trips |
+| Last update of the quorum | 4.2 | 5.2 | 3.1 | 1.0 more: the call, and a substitute's upload |
+| Merged | 4.9 | 5.7 | 4.2 | 0.25 more, as in a healthy round |
+| Published | 5.4 | 6.4 | 4.8 | 0.35 more; 2.8 in all |
+
+**A wrong guess** was that the tolerance is the largest part. The transfer has to cross the slow link, where half of the segments may be lost: it took 0.4 s in one run and 2.4 s in the next.
+A lower tolerance also made a paused leader lose its role in the simulation, and gained little with a slow disk (4.8 to 5.8 s against 5.6 to 5.8), so the leader's is unchanged.
+
+| Finding | Change |
+| --- | --- |
+| The transfer needs the slow link | A follower that has finished the sample, while the leader reports none, ignores the leader for 1.5 s. Pre-votes make that a majority's decision |
+| A follower that relented when the late report arrived needed a second measurement: 10.1 s against 8.1 and 8.2 | It does not relent |
+| Uploads stayed on the slow server for 5 to 23 s, and their members then had priority in each of the next rounds | The view lists the slow servers. A download moves at its offset. An upload is repeated beside the first, which may be nearly complete |
+| The local store's admissions and the merge's reads waited for the slow coordinator | They leave it when its heartbeat is late and another coordinator answers |
+| A slow store was dropped after 8 s, at its second late merge | One merge that ends without it suffices. Dropping it as soon as it is late was tried, but on 30 machines 2 to 5 healthy stores were late in every round |
+| It returned after 6 s of a backoff of 15 s, because late heartbeats took it off the list of slow stores. A slow coordinator returned with each answer | Both stay slow; the second for a minute |
+| Substitutes waited while the held uploads arrived, which looks like congestion | After a change of the leader or a dropped store, they are called at the target time |
+| All members of a lost coordinator moved to the next: 91 of 100 were on one | Half of the clients move in the other direction |
+| The single store beside a lost coordinator took 38 to 47 of 60 uploads | It takes its replica's third |
+| After a checkpoint, the samples of one measurement were 19 MB, twice a round's uploads | A sample at most doubles |
+
+The changes were not measured apart, except as the table says.
+
+| Longest round, s; `--stores 1`, a quiet machine | Leader's link | Store's link | Leader paused | Leader's disk | Follower's link |
+| --- | --- | --- | --- | --- | --- |
+| 100 x 10M, 250 Mbit/s, healthy rounds of 2.7 to 3.5 s: before | 7.3, 10.1, 7.1 | 5.3, 5.3, 5.0 | 6.2, 5.6, 5.8 | 5.7, 5.8, 5.6 | 6.3, 5.3, 4.4 |
+| Alternating with it: an intermediate build, whose followers relented and whose leader tolerated 0.5 s | 6.4, 5.9, 5.6 | 4.1, 4.3, 4.2 | 5.4, 5.4, 6.8 | 5.8, 5.4, 4.8 | 4.7, 4.4, 5.0 |
+| 400 x 40M, 1 Gbit/s, packets of 9,000 bytes: before, one run on a contended host | 9.2 | 11.3 | 8.2 | 10.2 | |
+| After | 9.2, 8.1, 8.0 | 7.3, 7.0, 7.0 | 7.9, 7.7, 7.6 | 7.2, 7.1, 7.3 | |
+| Over `healthy_round_seconds`, the shorter of the two last healthy rounds | 2.0, 1.7, 1.8 | 1.7, 1.3, 1.6 | 1.6, 1.6, 1.7 | 1.3, 1.4, 1.6 | |
+| Over the median of the three last healthy rounds | 1.5, 1.5, 1.5 | 1.3, 1.3, 1.3 | 1.3, 1.4, 1.4 | 1.3, 1.3, 1.3 | |
+
+Healthy rounds of the reference vary from 4.2 to 6.7 s with a period of four, so the choice of the median decides whether the goal is met.
+
+**What stands in the way.** A change of the leader adds about 2.5 s whatever the round's length, so rounds under 5 s cannot meet 1.5 times the median; the limit above adds 1 s. The difference is cold TCP:
+the successor dials its merge sessions (0.25 s), each reader fetches all slices again over connections in slow start (0.8 s), and the sums and the delta each take six round trips more. The reads' hedge of 250 ms fires during that slow start,
+and each canceled request closes a connection. Sessions that outlive their leader would remove the second read, and were not built.
+
+A leader's slow disk is found late (3.2 s in one trace), because its sample waits behind a varying number of payloads. It then handed over in the middle of a publication.
