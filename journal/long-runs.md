@@ -33,8 +33,8 @@ The same command at `2447142d`, with the new timeouts: 20,000 rounds and 207 fau
 
 The two slow tenths are those of the highest load.
 
-**A member missed 66 rounds in a row,** which is 5 s, while its coordinator was cut off from its peers. The same fault paused the rounds for 5.0 s. That coordinator keeps an upload, with heartbeats, while each of two
-attempts at a copy waits 3 s; the member's views had long moved on, but its upload had not. The earlier streak of 28 rounds is the same 5 s at that run's pace. An upload now
+**A member missed 66 rounds in a row,** which is 5 s, while its coordinator was cut off from its peers. The same fault paused the rounds for 5.0 s. That coordinator keeps an upload, with heartbeats, until its
+copies time out, and a member left it only for its views. The earlier streak of 28 rounds is probably the same 5 s at that run's pace. An upload now
 [follows the member](slow-servers.md#the-timeline-of-the-long-round) to its new coordinator, and the two faults paused the rounds for 1.2 and 0.2 s.
 
 ## Release 0.5.0

@@ -58,11 +58,11 @@ after the fault, which comes at the peak of the uploads; a healthy round is publ
 | --- | --- | --- | --- | --- |
 | Decision | 2.2 | 1.5 | 1.35 | 1.0, or a stall of 0.7 s causes an election |
 | New leader | 2.6 | 3.8 | 1.6 | 0.2 more: two round trips |
-| Last update of the quorum | 4.2 | 5.2 | 3.1 | 1.0 more: the call, and a substitute's upload |
+| Last update of the quorum | 4.2 | 4.6 | 3.1 | 1.0 more: the call, and a substitute's upload |
 | Merged | 4.9 | 5.7 | 4.2 | 0.25 more, as in a healthy round |
 | Published | 5.4 | 6.4 | 4.8 | 0.35 more; 2.8 in all |
 
-**A wrong guess** was that the tolerance is the largest part. The transfer has to cross the slow link, where half of the segments may be lost: it took 0.4 s in one run and 2.4 s in the next.
+**A wrong guess** was that the tolerance is the largest part. The transfer has to cross the slow link, whose queue is full: it took 0.4 s in one run and 2.4 s in the next.
 A lower tolerance also made a paused leader lose its role in the simulation, and gained little with a slow disk (4.8 to 5.8 s against 5.6 to 5.8), so the leader's is unchanged.
 
 | Finding | Change |
