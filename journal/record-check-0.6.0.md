@@ -2,6 +2,55 @@
 
 Models that wrote none of the checked code wrote member clients, the codecs and a checker from `docs/`. The checkers are not in the repository.
 
+## After the relay of blobs and the early fill of caches
+
+**Problem.** Relayed blobs, caches that fill before a commit, hedged uploads, uploads from the residual and the shorter replay of old logs came after the checks below, and the reference pages were shortened.
+So another client, codec, trainer and checker were written from the manual. Their author had read those changes and the harness of the older reproductions, and took the layout of `evidence` and `audit` from their output.
+
+Each server has its own network namespace. A series has 7 or 9 clients (one hostile, one late) and three real agents, of which one is pipelined and one takes no previews. Some of their steps last several rounds.
+Five replicas have 1,048,576 parameters, unequal weights and updates of up to 496 KB; three have 262,144. The load average was 100 to 900 on 32 cores, so nothing here measures speed.
+
+The promises and checks are those of the next section, without revocation and isolation, and with these differences:
+
+- Every blob that a cache lists is downloaded at once, and must lead to a committed version. Coordinators are also asked for the manifest after the newest.
+- An experiment whose version 0 has 25 MB is created while a follower is killed. Its export must equal the adapter. A build with coverage confirmed that the relay and the upload before the delta ran.
+- There are twelve kinds of invalid update, updates exactly at the norm's limit, and resumed uploads.
+- The residual is compared once, at the end, within 2e-7.
+
+The 27 kinds of fault are kills, pauses, silent partitions, a muted leader, links of 1 Mbit/s, old and empty disks of stores, coordinators and whole replicas, a lost minority, and a failover in a round without a quorum. Most follow a receipt.
+
+| Commit | Replicas and stores of each | Server faults | Kills of agents | Versions | Merged updates |
+| --- | --- | --- | --- | --- | --- |
+| 94c7ce38, upgraded from 0.5.0 under load | 3, 0 | 10 | 10 | 104 | 824 |
+| 94c7ce38 | 3, 2 | 22 | 26 | 97 | 768 |
+| 94c7ce38 | 5, 1 | 6 | 17 | 27 | 155 |
+| 0bd9691b | 3, 2 | 10 | 24 | 54 | 430 |
+| 0bd9691b | 5, 1 | 4 | 12 | 26 | 156 |
+| 9e10d823 | 3, 2 | 23 | 25 | 87 | 694 |
+| 9e10d823 | 5, 1 | 8 | 12 | 37 | 222 |
+| 9c5fe267, upgraded from 0.5.0 under load | 3, 0 | 10 | 10 | 88 | 702 |
+| 9c5fe267 | 5, 1 | 31 | 38 | 120 | 720 |
+| 201e3871 | 3, 2 | 28 | 24 | 91 | 726 |
+| 201e3871 | 5, 1 | 10 | 12 | 39 | 234 |
+
+No update was lost, doubled or wrongly summed, and no version, preview, receipt or residual was wrong. Counting rounds under faults, a client missed at most 8 in a row, and an agent 5.
+The checker detects each of 25 errors planted in a record. A build without the read barrier gave 28 violations of the version order in 35 versions.
+
+The upgrades followed the changelog: coordinators, aggregators, `cluster renew`, agents, `cluster rotate-key`, a backup and `preview_ratio=3`. `verify` accepted each whole chain, and the agents' residuals were intact.
+
+| Finding | State |
+| --- | --- |
+| A store that is cut off answered two uploads with a 503 in plain text, although every error was documented as `{code, message}` (9e10d823) | Documented, and the checker now accepts it from aggregators. A JSON refusal was rejected: the agent leaves a store only after a failure without a code, so it would keep trying that one |
+| The protocol's page referred to the page on learning for `scale`, which had no formula | Added from the source. The checker recomputes it from 9e10d823 on |
+| The test vector `delta` has version 1, which the encoding's page does not describe | Stated there. The only vector of version 2 is `sparse_delta` |
+| An oversized update got `replay` (94c7ce38, five replicas) | An error of the check: its member was already saved in that round. No other model has reviewed this correction or the first |
+
+**Can a cache serve an uncommitted version?** By the source, it can serve the unsigned difference or delta before the manifest commits. The round's close is committed by then, so its updates are final,
+and a client uses only a blob that a manifest names. No listed blob in these records differed from the committed one.
+
+**Not covered:** power losses, clock steps, restores, revocations, changes of the servers, results and votes, screening, private runs, lost member disks, updates above 2 MiB, relayed deltas, balance and bounded memory.
+Few rounds closed below their quorum with updates, so only five rounds tested that a deadline is not shortened.
+
 ## With concurrent runs
 
 A new client, trainer and checker were written from the manual alone; their author read the product's tests and parts of its source only afterwards.

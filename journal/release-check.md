@@ -1,3 +1,22 @@
+# The reproductions of earlier bugs, on 0.6.0
+
+**Problem.** Reviews of earlier releases left 54 cases and 122 reproductions, which are scripts outside the repository that drive the programs as a user does. Most had not been run on 0.6.0.
+They ran at `f0a94ced`, and most repetitions at `0bd9691b`, on an overloaded machine. None showed a fault. [The record of clients under faults](record-check-0.6.0.md) has the upgrade from 0.5.0.
+
+**Cases.** 53 pass, four of them only at the second attempt: two had timed out, and two had a run without a saved update, probably through the load. One fails because a Word 2003 XML file is now quarantined, so nothing of it is read.
+
+| Reproductions | Count | Remarks |
+| --- | --- | --- |
+| Pass with an unchanged scenario | 100 | They include two of the three for 0.5.0, and those on exclusions and hidden text |
+| Pass with a longer timeout | 2 | They need 75 and 500 rounds |
+| Pass after an adaptation to documented changes | 14 | Payloads have their own directory; a restore invalidates keys; manifests are excerpts; suspensions are weight limits; trainers report version 0; a result needs a majority; no futile round opens; a slow link is reported in `required_link_mbit` |
+| Replaced behavior | 3 | Two expect a result that is now undecided, for which nothing is delivered. One expects a trainer to keep its key across a restore, and has no verdict |
+| Not run | 3 | One needs btrfs, one the Python dependencies of 0.2.0, and one measures speed under gray failures |
+
+The script for a slow link reached its trigger only at 5 kB/s instead of 50, and then in one of two attempts. An agent reports its link only after a whole download.
+
+**Wrong guess:** that a scan ignores Ctrl-C. The script had been started in the background, where SIGINT is ignored by inheritance; with the default handler it passes.
+
 # The last independent check of 0.4.0
 
 **Problem.** The lease, uploads through an election, the agent's restarts, vectors and ledger, and the reservations changed after the
