@@ -6,3 +6,5 @@ One machine cannot answer it: the servers alone need more than its 32 cores ([ea
 **Smallest cluster.** The goal's 30 servers: three regions 80 ms apart, each with a coordinator of 8 cores and nine stores of 4. Eight generators of 8 cores are 100 ms away with 0.5% loss, because one of four starved before.
 
 **Second question.** With relayed blobs, caches that fill during the commit and one checking generator, do both workloads stay below 10 s on the same machines, and do they survive the loss of a store, the leader and its region without a violation?
+
+**Last question.** Stores of 4 cores are short of CPU time for a third to a half of a round. With the 8 cores that the goal allows, and the release's code, do both workloads stay below 10 s, and without a violation under the same faults?
