@@ -1,7 +1,6 @@
 package mergepool
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -18,8 +17,6 @@ const (
 	sampleTimeout = time.Second
 	// imbalanceLimit is the ratio of the largest load to the best possible one above which the ranges are chosen again.
 	imbalanceLimit = 1.5
-	// An aggregator's share falls by shareDecrease after each merge in which it was a straggler, and otherwise recovers.
-	shareDecrease, shareIncrease, minimumShare = 0.7, 1.05, 0.25
 )
 
 // sampleLoads returns estimateLoads for those of a random sample of the updates that a store has counted.
@@ -46,7 +43,7 @@ func (m *merge) isUnbalanced(ctx context.Context, job Job) bool {
 		return false
 	}
 	loads := m.sampleLoads(ctx, job, len(m.ranges))
-	best := splitByShares(listIntegers(len(loads)), loads, m.shares)
+	best := splitPartitions(listIntegers(len(loads)), loads, len(m.ranges))
 	return float64(findLargestLoad(loads, m.ranges)) > imbalanceLimit*float64(findLargestLoad(loads, best))
 }
 
@@ -66,50 +63,20 @@ func estimateLoads(partitionCount int, samples [][]int) []int {
 
 // splitPartitions cuts partitions into rangeCount non-empty ranges, or one for each, whose largest total load is smallest.
 func splitPartitions(partitions, loads []int, rangeCount int) [][]int {
-	return splitByShares(partitions, loads, slices.Repeat([]float64{1}, rangeCount))
-}
-
-// splitByShares is splitPartitions for the largest ratio of a range's load to its share. A range ends once it has its share of
-// the remaining load, or else the last ranges would get almost none.
-func splitByShares(partitions, loads []int, shares []float64) [][]int {
-	ranges := make([][]int, min(len(shares), len(partitions)))
+	ranges := make([][]int, min(rangeCount, len(partitions)))
 	fillRanges := func(limit int) (coversAll bool) {
-		end, remainingLoad, remainingShare := 0, findLargestLoad(loads, [][]int{partitions}), 0.0
-		for _, share := range shares[:len(ranges)] {
-			remainingShare += share
-		}
-		for index, share := range shares[:len(ranges)] {
-			first, maximumEnd, total := end, len(partitions)-(len(ranges)-1-index), 0
-			for ; end < maximumEnd && (end == first || float64(total+loads[partitions[end]]) <= share*float64(limit)); end++ {
-				if index < len(ranges)-1 && float64(total) >= float64(remainingLoad)*share/remainingShare {
-					break
-				}
+		end := 0
+		for index := range ranges {
+			first, maximumEnd := end, len(partitions)-(len(ranges)-1-index)
+			for total := 0; end < maximumEnd && total+loads[partitions[end]] <= limit; end++ {
 				total += loads[partitions[end]]
 			}
-			ranges[index], remainingLoad, remainingShare = partitions[first:end], remainingLoad-total, remainingShare-share
+			ranges[index] = partitions[first:end]
 		}
 		return end == len(partitions)
 	}
 	fillRanges(sort.Search(math.MaxInt32, fillRanges))
 	return ranges
-}
-
-// adjustShares moves work from the aggregators that took longer after the close than the median by half of the lag timeout. It
-// requires the mutex.
-func (m *merge) adjustShares(now time.Time) {
-	sessions := slices.DeleteFunc(slices.Clone(m.sessions), func(s *session) bool { return s.address == localAddress || len(s.predecessors) > 0 || s.err != nil })
-	var durations []time.Duration
-	for _, s := range sessions {
-		durations = append(durations, cmp.Or(s.endTime, now).Sub(m.closeTime))
-	}
-	limit := getLowerMedian(slices.Clone(durations)) + m.pool.timeouts.lag/2
-	for index, s := range sessions {
-		if durations[index] > limit {
-			m.pool.registry.scaleShare(s.address, shareDecrease)
-		} else {
-			m.pool.registry.scaleShare(s.address, shareIncrease)
-		}
-	}
 }
 
 func findLargestLoad(loads []int, ranges [][]int) (largest int) {

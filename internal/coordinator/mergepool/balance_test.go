@@ -4,13 +4,11 @@ import (
 	"maps"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/codec/codectest"
-	"sparsemerge/internal/format/shard"
 )
 
 func computeImbalance(counts []int64) float64 {
@@ -97,24 +95,4 @@ func TestFourUnusualFirstUpdatesDoNotDecideTheRanges(t *testing.T) {
 	cluster.merger.PrefetchJob(t.Context(), first)
 	result := cluster.mergeAndCheck(job)
 	require.Less(t, computeImbalance(slices.Collect(maps.Values(result.EntryCounts))), imbalanceLimit)
-}
-
-func TestAStragglerGetsASmallerRangeUntilItRecovers(t *testing.T) {
-	m := &merge{pool: NewPool(PoolConfig{}), closeTime: time.Now()}
-	for _, address := range []string{"a:1", "b:1", "c:1"} {
-		m.pool.registry.recordHeartbeat(shard.Heartbeat{Address: address})
-		m.sessions = append(m.sessions, &session{address: address, endTime: m.closeTime.Add(time.Second)})
-	}
-	requireLengthAfter := func(mergeCount int, delay time.Duration, expected int) {
-		m.sessions[1].endTime = m.sessions[0].endTime.Add(delay)
-		for range mergeCount {
-			m.adjustShares(time.Time{})
-		}
-		shares := []float64{m.pool.registry.scaleShare("a:1", 1), m.pool.registry.scaleShare("b:1", 1), m.pool.registry.scaleShare("c:1", 1)}
-		require.Len(t, splitByShares(listIntegers(270), slices.Repeat([]int{1}, 270), shares)[1], expected)
-	}
-	requireLengthAfter(1, 400*time.Millisecond, 90)
-	requireLengthAfter(1, time.Second, 70)
-	requireLengthAfter(10, time.Second, 30)
-	requireLengthAfter(30, 0, 90)
 }

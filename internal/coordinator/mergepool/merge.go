@@ -29,7 +29,6 @@ type merge struct {
 	// when they were chosen or last checked.
 	loads        []int
 	ranges       [][]int
-	shares       []float64
 	sampledCount int
 
 	// ctx ends all sessions, and has the cause if this process cannot merge the job.
@@ -72,10 +71,7 @@ func (p *Pool) startMerge(ctx context.Context, job Job, partitioning *codec.Part
 		addresses = []string{localAddress}
 	}
 	m.loads = m.sampleLoads(ctx, job, len(addresses))
-	for _, address := range addresses {
-		m.shares = append(m.shares, p.registry.scaleShare(address, 1))
-	}
-	m.ranges = splitByShares(listIntegers(partitionCount), m.loads, m.shares)
+	m.ranges = splitPartitions(listIntegers(partitionCount), m.loads, len(addresses))
 	m.addPayloads(job)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -227,7 +223,6 @@ func (m *merge) finishPass() error {
 	}
 	m.mutex.Lock()
 	now := time.Now()
-	m.adjustShares(now)
 	for _, s := range m.sessions {
 		isLate := s.isLate(now, 1)
 		if m.ctx.Err() == nil && s.address != localAddress && len(s.predecessors) == 0 {

@@ -38,8 +38,6 @@ type aggregatorRecord struct {
 	exclusionReason string
 	lateCount       int
 	backoffEnd      time.Time
-	// share is the size of its range relative to that of a fast aggregator. 0 means 1.
-	share float64
 	// connectionProblem says why this coordinator cannot reach an aggregator whose heartbeats arrive.
 	connectionProblem     string
 	needsProbe, isProbing bool
@@ -119,17 +117,6 @@ func (r *registry) recordSpeed(address string, isLate, isOvertaken bool) (backof
 	record.backoffEnd = time.Now().Add(backoff)
 	r.records[address] = record
 	return backoff
-}
-
-// scaleShare returns the new share, which is 1 for an unknown address.
-func (r *registry) scaleShare(address string, factor float64) float64 {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	record, isKnown := r.records[address]
-	if record.share = min(max(cmp.Or(record.share, 1)*factor, minimumShare), 1); isKnown {
-		r.records[address] = record
-	}
-	return record.share
 }
 
 // listHealth returns the aggregators by address; a healthy one sent a heartbeat within timeout.
