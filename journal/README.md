@@ -84,6 +84,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [One member directory in several runs](member-experiments.md)
 - [Bounding the member directory](member-ledger.md)
 - [The member's side of scheduled rounds](member-schedule.md)
+- [Real agents on the slowest link](slowest-link.md)
 - [A trainer stalled after its agent's socket was deleted](missing-agent-socket.md)
 - [Between the model and the agent](python-hand-over.md)
 - [Real trainers against the simulator](real-trainer-overhead.md)

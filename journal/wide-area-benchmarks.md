@@ -99,3 +99,5 @@ The benchmark's machine has BBR as its default, so it cannot show the gain. Thre
 
 The pipelined agents were first saved in rounds 10 to 15, and then in up to every second round; the blocking ones at most once. A preview took them 2.3 to 8 s, mostly 3, and late rounds lasted 4 to 6 s.
 An upload of 1.6 MB needs at least 2.6 s more. Their first updates had nearly the full size, because `PlanByteLimit` follows a median of five uploads. The round's length probably leaves no slack for the protocol's overhead and the round trips, but that is not isolated.
+
+The causes were [found later](slowest-link.md).
