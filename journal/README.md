@@ -104,6 +104,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [Comparison with Flower](flower-comparison.md)
 - [The run at full size](full-size-run.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Where a round's time goes, at ten times the load](where-a-round-goes.md)
 - [Independent check of 0.4.0 on separate machines](independent-check.md)
 - [Growth with members, parameters and aggregators](linear-growth.md)
 - [The load generator](load-generator.md)

@@ -39,7 +39,10 @@ Each of these runs on all cores. The SHA-256 of a blob is serial. Checkpoints an
 With 24 members and 40M parameters on a busy host, the leader took 0.2 to 0.28 s from the sums to the manifest and 0.21 to 0.27 s to commit it in most rounds, after a merge of 0.16 to 0.9 s.
 The median first byte came after 1.7 s. A run with 400M parameters starved on that host, so those figures are only calculated.
 
-## Options that were not built
+**Later,** [measurements on 30 machines](where-a-round-goes.md#each-change) replaced two of these changes. Followers relay the ranges of a blob of 16 MiB or more, so the leader sends it once and both get it.
+The weights are hashed in a second pass, while the preview is on its way. Caches fill during the commit, without a second long poll.
+
+## Options that were not built at first
 
 | Option | Gain at 40M; 400M (calculated) | Cost |
 | --- | --- | --- |

@@ -70,6 +70,7 @@ The reference on 7 emulated machines, three runs each. User and kernel times are
 So a third is kernel time: segments of 1,448 bytes, TUN devices and files. In a profile of the aggregators on a busy machine, validating took 22%, merging 16%, screening 13%, receiving and writing copies 15%,
 and the scheduler 7%. An update now has 2.7M entries, so **its two decodings alone take 33 ms on an idle core, of a goal of 40.** The loop has 57 instructions; reading its assembly found about 12 to save, or 5% of the total.
 Only a new update format with several entries per symbol, together with fewer copies, could approach the goal.
+[Later runs](where-a-round-goes.md#what-stands-in-the-way) measured 0.174, 0.174 and 0.164 s with the screening's bitmaps, against 0.202, 0.168 and 0.176 s before.
 
 ## Not built
 
