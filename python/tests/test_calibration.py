@@ -39,7 +39,7 @@ def whiten_correlated_samples(factor):
 def test_whitening_equalizes_scales_and_correlated_directions():
     samples, whitened = whiten_correlated_samples(0.6)
     assert torch.linalg.cond(samples) > 25
-    assert torch.linalg.cond(whitened) < 3
+    assert torch.linalg.cond(whitened) < 2.5
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="whitening does not equalize very dominant directions")

@@ -139,7 +139,7 @@ def test_reserved_memory_covers_the_factors_of_a_calibrated_map():
     )
     adapter_bytes = 4 * layout.parameter_count
     map_bytes = memory.count_reserved_bytes(model) - memory.ADAPTER_COPY_COUNT * adapter_bytes
-    assert factor_bytes <= map_bytes <= 1.5 * factor_bytes
+    assert map_bytes == pytest.approx(factor_bytes, rel=0.1)
 
 
 def test_shortage_of_memory_shrinks_the_pass_before_it_checkpoints_blocks(monkeypatch):

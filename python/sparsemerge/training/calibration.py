@@ -14,7 +14,7 @@ from peft.tuners.lora import LoraLayer
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.coordinate_map import CoordinateMap, TensorMap
 from sparsemerge.training.layout import AdapterLayout
-from sparsemerge.training.map_factors import PRECONDITIONER_STEP, compress_levels, multiply_root
+from sparsemerge.training.map_factors import COORDINATE_FACTOR_COUNT, compress_levels, expand_levels
 from sparsemerge.training.predictions import compute_predictions, disable_dropout
 from sparsemerge.training.progress_log import ProgressLog
 from sparsemerge.training.second_moments import SecondMoment, Whitening
@@ -71,8 +71,9 @@ def count_calibration_tokens(model: PeftModel, layout: AdapterLayout) -> int:
 
 
 def count_map_bytes(model: PeftModel, layout: AdapterLayout) -> int:
-    """Returns the memory of the largest map that calibrate_coordinates can give the adapter."""
-    return 4 * sum(layer.inputs.level_limit + layer.gradients.level_limit for layer in _list_layers(model, layout))
+    """Returns the approximate memory of the largest map that calibrate_coordinates can give the adapter."""
+    layers = _list_layers(model, layout)
+    return 4 * sum(layer.factor_limit * (layer.factors[0].shape[1] + len(layer.factors[-1])) for layer in layers)
 
 
 def calibrate_coordinates(model: PeftModel, layout: AdapterLayout, tokens: torch.Tensor) -> Calibration:
@@ -87,11 +88,11 @@ def calibrate_coordinates(model: PeftModel, layout: AdapterLayout, tokens: torch
     preconditioner_factors: dict[str, torch.Tensor] = {}
 
     def add_map(tensor: torch.Tensor, whitening: Whitening, scale: float) -> None:
-        diagonal = (whitening.diagonal * scale * whitening.step_ratio).bfloat16().cpu()
-        entries = {"diagonal": diagonal, "factors": compress_levels(whitening.coordinate_levels.cpu())}
+        diagonal, levels = (whitening.diagonal * scale * whitening.step_ratio).bfloat16().cpu(), whitening.levels.cpu()
+        entries = {"diagonal": diagonal, "factors": compress_levels(levels[:COORDINATE_FACTOR_COUNT])}
         maps[tensor] = TensorMap.from_entries(names[tensor], tensor.shape, entries)
-        if whitening.preconditioner_levels.any():
-            preconditioner_factors[names[tensor]] = compress_levels(whitening.preconditioner_levels.cpu())
+        if levels[COORDINATE_FACTOR_COUNT:].any():
+            preconditioner_factors[names[tensor]] = compress_levels(levels[COORDINATE_FACTOR_COUNT:])
 
     shares = {layer: _compute_share(layer) for layer in layers}
     total_share = sum(shares.values())
@@ -181,8 +182,9 @@ def _compute_share(layer: _Layer) -> float:
 def _create_projection(whitening: Whitening, rows: torch.Tensor) -> torch.Tensor:
     """Returns a new A that spans the whitened `rows`. Its few distinct values, exact in bfloat16, let it compress."""
     left, _, right = torch.linalg.svd(whitening.whiten_rows(rows), full_matrices=False)
-    # The rows are orthogonal after the whole whitening, of which the coordinates have only a part.
-    rows = multiply_root(left @ right, whitening.preconditioner_levels, PRECONDITIONER_STEP)
+    vectors, coefficients = expand_levels(whitening.levels[COORDINATE_FACTOR_COUNT:])
+    rows = left @ right  # They are orthogonal after the whole whitening, of which the coordinates have only a part.
+    rows = rows + (rows @ vectors * coefficients) @ vectors.T
     mantissa, exponent = math.frexp(PROJECTION_SIZE)
     levels = (rows / rows.square().mean().sqrt()).floor().clamp(-4, 3) + 0.5
     return levels * math.ldexp(round(32 * mantissa) / 32, exponent)

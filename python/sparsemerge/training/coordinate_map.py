@@ -14,7 +14,7 @@ from torch.nn.utils import parametrize
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from sparsemerge.training.layout import AdapterLayout
-from sparsemerge.training.map_factors import COORDINATE_STEP, PRECONDITIONER_STEP, decompress_levels, expand_levels
+from sparsemerge.training.map_factors import decompress_levels, expand_levels
 from sparsemerge.training.preconditioner import Preconditioner
 
 FILE_NAME = "coordinate_map.safetensors"
@@ -45,8 +45,8 @@ class TensorMap(torch.nn.Module):
         """Returns the map of a file's "diagonal" with either "factors", or "vectors" and "coefficients"."""
         if "factors" not in entries:
             return cls(name, shape, *(entries[part_name] for part_name in PART_NAMES))
-        levels = decompress_levels(entries["factors"], len(entries["diagonal"]))
-        tensor_map = cls(name, shape, entries["diagonal"], *expand_levels(levels, COORDINATE_STEP))
+        diagonal = entries["diagonal"]
+        tensor_map = cls(name, shape, diagonal, *expand_levels(decompress_levels(entries["factors"], len(diagonal))))
         tensor_map.file_entries = entries
         return tensor_map
 
@@ -128,7 +128,7 @@ class CoordinateMap:
             matrices[name] = gradient.mT if tensor_map.maps_columns else gradient
         if not self._preconditioner:
             inverses = {
-                name: expand_levels(decompress_levels(factors, matrices[name].shape[-1]), PRECONDITIONER_STEP, False)
+                name: expand_levels(decompress_levels(factors, matrices[name].shape[-1]), is_root=False)
                 for name, factors in self.preconditioner_factors.items()
             }
             self._preconditioner = Preconditioner(inverses, matrices)

@@ -5,32 +5,31 @@ import zlib
 
 import torch
 
-# A step over the square root of the width is the value of one level, so the larger factors get more bits. Rounding a
-# factor raises one whitened eigenvalue to 1.8 at step 2, and to 1.3 at step 1 (journal/preconditioner-precision.md).
-COORDINATE_STEP, PRECONDITIONER_STEP = 2, 1
+# This over the square root of the width is the value of one level. Rounding then adds a third of the identity's
+# eigenvalue to each factor, in a random direction, so the larger factors get more bits (journal/compact-map.md).
+FACTOR_STEP = 2
 # zlib then starts a new Huffman table every 4,096 levels, which follows the falling size of the factors.
 MEMORY_LEVEL = 6
 # This many factors of a tensor define the run's coordinates. The others only precondition its gradient.
 COORDINATE_FACTOR_COUNT = 16
 
 
-def quantize_factors(factors: torch.Tensor, step: float) -> torch.Tensor:
+def quantize_factors(factors: torch.Tensor) -> torch.Tensor:
     """Returns the int8 levels of factors [count, width]."""
-    return (factors * (math.sqrt(factors.shape[1]) / step)).round().clamp(-127, 127).to(torch.int8)
+    return (factors * (math.sqrt(factors.shape[1]) / FACTOR_STEP)).round().clamp(-127, 127).to(torch.int8)
 
 
-def expand_levels(levels: torch.Tensor, step: float, is_root: bool = True) -> tuple[torch.Tensor, torch.Tensor]:
+def restore_factors(levels: torch.Tensor) -> torch.Tensor:
+    """Returns the float64 factors that `levels` stand for."""
+    return levels.double() * (FACTOR_STEP / math.sqrt(levels.shape[1]))
+
+
+def expand_levels(levels: torch.Tensor, is_root: bool = True) -> tuple[torch.Tensor, torch.Tensor]:
     """Returns V and c, such that I + V diag(c) V.T is the inverse of the second moment, or of its square root."""
-    factors = levels.double() * (step / math.sqrt(levels.shape[1]))
+    factors = restore_factors(levels)
     eigenvalues, rotation = torch.linalg.eigh(factors @ factors.T)
     roots = (1 + eigenvalues).sqrt()
     return (factors.T @ rotation).float(), (-1 / (roots * (roots + is_root))).float()
-
-
-def multiply_root(rows: torch.Tensor, levels: torch.Tensor, step: float) -> torch.Tensor:
-    """Returns `rows` times the inverse square root of the second moment."""
-    vectors, coefficients = expand_levels(levels, step)
-    return rows + (rows @ vectors * coefficients) @ vectors.T
 
 
 def compress_levels(levels: torch.Tensor) -> torch.Tensor:

@@ -4,13 +4,7 @@ import dataclasses
 
 import torch
 
-from sparsemerge.training.map_factors import (
-    COORDINATE_FACTOR_COUNT,
-    COORDINATE_STEP,
-    PRECONDITIONER_STEP,
-    multiply_root,
-    quantize_factors,
-)
+from sparsemerge.training.map_factors import COORDINATE_FACTOR_COUNT, expand_levels, quantize_factors, restore_factors
 from sparsemerge.training.products import compute_product
 
 OVERSAMPLING = 8
@@ -18,29 +12,26 @@ OVERSAMPLING = 8
 FACTOR_MULTIPLE = 16
 MINIMUM_SAMPLES_PER_FACTOR = 32
 # Eigenvalues below this share of their mean are not equalized: that would cost more time than it saves.
-MINIMUM_RELATIVE_EIGENVALUE = 0.6
-# An eigenvalue needs this ratio to the threshold for a factor. A smaller one has few levels, yet costs a bit for each.
-MINIMUM_EXCESS_RATIO = 1.25
+MINIMUM_RELATIVE_EIGENVALUE = 0.3
 # A feature that the public text hardly uses may be common in contracts.
 MINIMUM_RELATIVE_VARIANCE = 0.1
 
 
 @dataclasses.dataclass(frozen=True)
 class Whitening:
-    """W applies `diagonal`, and then (I + F.T @ F)^(-1/2) for each set of factors F. W x has a mean square of about 1.
+    """W = (I + F.T @ F)^(-1/2) diag(diagonal), for the factors F of `levels`. W x has a mean square of about 1.
 
     `step_ratio` is the size of a preconditioned step, in coordinates of only the leading factors, over its size in W's.
     """
 
     diagonal: torch.Tensor
-    coordinate_levels: torch.Tensor
-    preconditioner_levels: torch.Tensor
+    levels: torch.Tensor
     step_ratio: float
 
     def whiten_rows(self, rows: torch.Tensor) -> torch.Tensor:
         """Returns W x for each row x."""
-        rows = multiply_root(rows * self.diagonal, self.coordinate_levels, COORDINATE_STEP)
-        return multiply_root(rows, self.preconditioner_levels, PRECONDITIONER_STEP)
+        rows, (vectors, coefficients) = rows * self.diagonal, expand_levels(self.levels)
+        return rows + (rows @ vectors * coefficients) @ vectors.T
 
 
 class SecondMoment:
@@ -48,14 +39,12 @@ class SecondMoment:
 
     Attributes:
         combinations: Random linear combinations of the samples, as `combination_count` rows.
-        level_limit: The most levels that its whitening can have.
     """
 
     def __init__(self, width: int, factor_limit: int, device: torch.device, combination_count: int = 0) -> None:
         self.combinations = torch.zeros(combination_count, width, device=device)
         # The factors of a narrow layer cost little, so it may have as many as its width.
         self._factor_limit = factor_limit if width > 2 * factor_limit else width
-        self.level_limit = self._factor_limit * width
         self._sample_count = 0
         self._squares = torch.zeros(width, device=device)
         # One vector per row, as in the basis, because the products are fastest in that layout.
@@ -96,17 +85,16 @@ class SecondMoment:
         vectors, eigenvalues = vectors[:, :count], eigenvalues[:count]
         total = (self._squares * diagonal**2).sum()
         threshold = eigenvalues[-1].clamp(min=MINIMUM_RELATIVE_EIGENVALUE * total / len(diagonal))
-        count = FACTOR_MULTIPLE * (int((eigenvalues > MINIMUM_EXCESS_RATIO * threshold).sum()) // FACTOR_MULTIPLE + 1)
-        ratios = (eigenvalues[:count] / threshold).clamp(min=1)
-        remaining = (total - eigenvalues[:count].sum()).clamp(min=0) + eigenvalues[:count].clamp(max=threshold).sum()
-        factors = (vectors[:, :count] * (ratios - 1).sqrt()).T
-        coordinate_levels = quantize_factors(factors[:COORDINATE_FACTOR_COUNT], COORDINATE_STEP)
-        preconditioner_levels = quantize_factors(factors[COORDINATE_FACTOR_COUNT:], PRECONDITIONER_STEP)
-        levels = torch.cat([COORDINATE_STEP * coordinate_levels.float(), PRECONDITIONER_STEP * preconditioner_levels])
-        remaining += threshold * (factors - levels / len(diagonal) ** 0.5).square().sum()
-        step_ratio = (1 - threshold * (1 - 1 / ratios[COORDINATE_FACTOR_COUNT:]).sum() / remaining).sqrt().item()
-        diagonal *= (remaining / (self._sample_count * len(diagonal))).rsqrt()
-        return Whitening(diagonal, coordinate_levels, preconditioner_levels, step_ratio)
+        # Smaller factors would round to mostly zeros, which still cost a bit each.
+        count = FACTOR_MULTIPLE * (int((eigenvalues > 2 * threshold).sum()) // FACTOR_MULTIPLE + 1)
+        vectors, eigenvalues = vectors[:, :count], eigenvalues[:count]
+        remaining = (total - eigenvalues.sum()).clamp(min=0) + eigenvalues.clamp(max=threshold).sum()
+        factors = (vectors * (eigenvalues / threshold - 1).clamp(min=0).sqrt()).T
+        levels = quantize_factors(factors)
+        remaining += threshold * (factors - restore_factors(levels)).square().sum()
+        removed = threshold * (1 - threshold / eigenvalues[COORDINATE_FACTOR_COUNT:].clamp(min=threshold)).sum()
+        step_ratio = (1 - removed / remaining).sqrt().item()
+        return Whitening(diagonal * (remaining / (self._sample_count * len(diagonal))).rsqrt(), levels, step_ratio)
 
     def _compute_diagonal(self) -> torch.Tensor:
         typical = self._squares[self._squares != 0].median()
