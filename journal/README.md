@@ -26,6 +26,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [The published norm bound is the enforced one](norm-bound.md)
 - [Keeping the residual, with one rule for step sizes](one-step-size-rule.md)
 - [Oscillation, momentum and the remaining noise](oscillation.md)
+- [A renewed or a finer preconditioner changes no default](preconditioner-precision.md)
 - [Preserving the answers of an instruction-tuned model](preserving-answers.md)
 - [The size of private steps](private-step-size.md)
 - [Short runs and repeated data](repeated-data.md)

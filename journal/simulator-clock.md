@@ -43,6 +43,9 @@ the previous delta's size, and omits a round without updates. The simulator now 
 
 The last round's transfers overlap nothing, yet neither overlapped arm is charged more than the longer of training and transfers for it.
 
+With real agents at 5 Mbit/s, 1.6 MB up and 1.37 MB down, the median round of the reference benchmark took 5.6 to 5.8 s in three runs, although both directions moved at once.
+The clock gives 5.76 s for those bytes, so it is unchanged.
+
 ## CPU time per member and round
 
 pythia-14m, 100 members, on a busy 32-core AMD EPYC; single runs.
