@@ -37,6 +37,12 @@ The two slow tenths are those of the highest load.
 copies time out, and a member left it only for its views. The earlier streak of 28 rounds is probably the same 5 s at that run's pace. An upload now
 [follows the member](slow-servers.md#the-timeline-of-the-long-round) to its new coordinator, and the two faults paused the rounds for 1.2 and 0.2 s.
 
+With that change, a third run had no violation in 20,000 rounds and 207 faults, which took 48 minutes on 14 shared cores. After the first tenth, the largest server had 194 to 256 MB without a trend, its disk grew to 34 MB,
+and the largest agent had 49 to 55 MB. The tenths' median rounds were 0.08 to 0.22 s, and 0.32 s in the last. The longest streak was 14 rounds, during the faults. A paused leader once cost 5.0 s, with an election
+after 4 s: the two preceding faults of links had [lengthened the timeout](overload.md#the-election-timeout).
+
+An attempt before it reported false violations of conservation. An agent can now accept two deltas while one update is unresolved, and the checker expected a decay with the second.
+
 ## Release 0.5.0
 
 Both runs used the command in `docs/guarantees.md` at `d57483a`, on 8 and 6 AMD EPYC cores, beside other jobs on the other cores.

@@ -82,3 +82,35 @@ loses its leader repeatedly, and rounds take 36 s or more in place of 12.
 A ballast file that is deleted on `ENOSPC` would lose its space to any other writer. So the log preallocates its own blocks, and appends a snapshot when there is no room for a new file. The format is unchanged.
 
 A lease used to end when each of its blobs had been downloaded, on one replica. The operator now renews one lease on every replica and ends it, which needs no accounting and survives the loss of a coordinator.
+
+## Why saturated links save half of their capacity
+
+200 members, 20M parameters and servers of 80 Mbit/s, which carry 9.5 MB/s. Rounds are planned at 3 s (`--links 5-50`) or 9 s (`--links 1.6-16`), and save 92 MB. Four such clusters shared 32 cores; the last build ran three times.
+
+| | `--stores 2` | `--stores 1` |
+| --- | --- | --- |
+| Saved MB/s, planned at 3 s | 7.7, 6.7, 7.3 | 4.7, 5.3, 5.0 |
+| Planned at 9 s | 7.5, 7.3, 5.8 | 5.5, 4.6, 3.8 |
+| The first over the best of the second | 1.02, 0.90, 0.98 | 0.87, 0.97, 0.91 |
+| `2447142d`, one run each | 7.6 and 7.3 | 4.3 and 4.9 |
+| The busiest server offers to its link, MB a round, planned at 3 s | 109 to 118 | 164 to 179, a coordinator; with version 0 |
+| Packets dropped by full queues | 17 to 18% | 18% |
+| Uploaded bytes not saved | 14 to 31% | 38 to 49% |
+| From the close to the version, s | 2.4 to 3.8 | 5.1 to 6.5 |
+
+**The earlier explanation, that the phases use the links in turn, is the smaller part.** With two stores the busiest one offers its link about as much as that can carry in the round's 12.5 s, of which the work needs 64 MB.
+The rest is retransmitted, hedged or stale: dozens of BBR flows overrun a queue of 50 ms. The lighter load has the same bursts and losses, so it is no true peak, and the ratio is mostly noise.
+
+With one store, the coordinators' links carry payloads too. In traces at half that size, followers then missed their read barriers and refused their members, who uploaded again;
+a keyframe kept one follower's log waiting for 21 s; and a third of the reads of slices were hedges that lost.
+
+| Option | Result |
+| --- | --- |
+| Spread the members' targets over 6 s of a round of 7 | One run on a busy machine: 1.25 MB/s against 1.6 to 1.9, with 52% not saved. Dropped |
+| Pace each server's transfers below its link, so that no queue overflows | Not built. It needs the true speed, and a limit on what others send to it |
+
+With 100 members, 4M parameters, one store and links of 16 Mbit/s, the cluster collapsed: a round of 84 s with 88% not saved, and in another run an upload without a reply for two minutes. The simulated members
+then repeated uploads without first asking for a view, unlike agents. They now ask; that case was not repeated.
+
+**What the [faster failover](slow-servers.md#the-timeline-of-the-long-round) costs here.** `fc08e343` against its parent, alternating, twelve runs each with `--stores 2` planned at 3 s: 6.7 to 7.7 MB/s against 7.1 to 7.7,
+with medians of 7.3 and 7.5. The share that is not saved **rose** from a median of 8% (7 to 24) to 17% (12 to 28), also in runs in which no store was dropped.
