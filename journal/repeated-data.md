@@ -117,3 +117,33 @@ The first two and `labels` precede the [damping for the whole run](singular-valu
 
 **Costs.** Honest updates from repeated data are smaller than the bounds, so a hostile update weighs more against them than before; that was not measured.
 A member that joins late underestimates `P` at first, and each extension of a run adds weight. Both grow with the logarithm of the passes.
+
+## With the annealed change
+
+**The goal of 0.97 is still missed on the small model.** It was pretrained anew from its description, so its losses differ from those above. Runs are `quick` with 16 members, the middle 2,400 characters
+of each CUAD contract, 4,400 s and 1.05M tokens, which is 3.8 passes. Centralized AdamW, with batches of 4, improved the test loss by 0.519, **0.533** and 0.523 at the rates 0.003, 0.006 and 0.01, and by 0.524 with seed 2.
+Shares are of that at 0.006 with the same seed, and one run each. The validation share follows in parentheses. No honest member was limited.
+
+| Size spread | Released map, seed 1 | A finer preconditioner, since reverted, and 3% to 5% more tokens: seed 1 | Seed 2 |
+| --- | --- | --- | --- |
+| 40 | 0.878 (0.893) | 0.878 (0.890) | 0.961 (0.952) |
+| 4 | 0.937 (0.964) | 0.941 (0.971) | 0.977 (0.991) |
+| 1, with equal speeds | | 0.953 (0.993) | |
+| 40, pythia-14m for 2,200 s | 0.986 | 1.000 (1.012) | |
+
+**What stands in the way is who has the compute.** With seed 1 and a spread of 40, the two largest members hold 40% of the data and make 0.58 and 0.81 passes, while the seven smallest make 13 to 45.
+Plain AdamW in one process, with batches of 8 and no compression or delay, was given those members' sequences in their order:
+
+| Training data and weights | Test improvement |
+| --- | --- |
+| The pooled data, 3.8 passes | 0.519 |
+| The 87% of it that the members reach, pooled, with as many tokens | 0.499 |
+| The members' sequences with the product's weights, `r` = 1.5; the same at a rate of 0.01 | 0.469; 0.472 |
+| `r` = 0.75, 3, 8 | 0.467, 0.460, 0.423 |
+| `1 / P` and `3 / P` from the first round | 0.473, 0.465 |
+| **The real cluster** | 0.468 |
+
+So the cluster equals a central optimizer on the same sequences, none of six weightings is better by more than 0.005, and even unlimited repetition of the data that is reached gives only 0.96.
+Closing the gap needs more steps on the large members' machines.
+
+**Failed,** with a spread of 4 and seed 1, where the default improves the test loss by 0.500: `r` up to 3 gave 0.500, a planned change of 1.4 times 0.500, and one of 0.7 times 0.495. The constants were left as they are.

@@ -59,3 +59,28 @@ With suspensions, three seeds of 1,520 s had left 0.987 (`bounded-flip`), 0.992 
 | 1 of 5 | 0.891 | 1.002, 0.973, 0.698 | 0.902 | 0.987, 0.985, 0.734 |
 | 1 of 4 | 0.864 | 0.913, 0.776, 0.904 | 0.886 | 0.933, 0.798, 0.927 |
 | 2 of 5 | 0.777 | 0.804, 0.876, 0.651 | 0.843 | 0.876, 0.938, 0.713 |
+
+## With the annealed change
+
+The step sizes of [delay-limits-the-step.md](delay-limits-the-step.md) had only been attacked with 3 of 30 members in 53 rounds, where `flip`, `bounded-flip` and `inflate` kept 0.96.
+These runs are `quick` with 10 of 100, seed 1, about 1,220 s and 192 rounds, one each. Shares are of the improvement without attackers on the same code.
+*Released* is `2447142d`. *Finer* is a later commit with a finer preconditioner, which was then reverted; its control had a test loss of 3.6732. `research/results/screening/` has the rows.
+
+| Attack | Map | Test | Validation | Attackers limited | From round, to round |
+| --- | --- | --- | --- | --- | --- |
+| `flip` | Released | 0.983 | 0.982 | 10 | 4 to 15 |
+| `bounded-flip` | Released | 0.981 | 0.984 | 9 | 4 to 13 |
+| `inflate` | Released | 0.984 | 0.990 | 10 | 11 to 33 |
+| `noise` | Released | 0.985 | 0.989 | 10 | 10 to 16 |
+| `empty` | Released | 0.983 | 0.986 | 0 | |
+| `bounded-flip` | Finer | 0.979 | 0.993 | 9 | 5 to 21 |
+| `spike` | Finer | 0.984 | 0.997 | 10 | 11 to 16 |
+| `wide-spike` | Finer | 0.991 | 0.997 | 10 | 8 to 17 |
+| `deflate` | Finer | 0.988 | 0.995 | 0 | |
+
+No honest member was limited or lost a residual. Two runs without attackers differed by 0.003 of the improvement.
+
+**No rule was changed.** `empty` only withholds a tenth of the training, and the active attacks cost about as much. The guess that limits start too late was wrong for this length:
+`inflate` was 0.045 nats behind in round 50 and 0.006 at the end. A run of 53 rounds has no time to recover, which probably explains its 0.96. One `bounded-flip` member was never limited in either run; the cause was not examined.
+
+The sign comparison was rewritten with bitmaps after these runs. With it, `flip` was run for its first 22 rounds, and the ten limits again started in rounds 4 to 15.
