@@ -114,3 +114,5 @@ then repeated uploads without first asking for a view, unlike agents. They now a
 
 **What the [faster failover](slow-servers.md#the-timeline-of-the-long-round) costs here.** `fc08e343` against its parent, alternating, twelve runs each with `--stores 2` planned at 3 s: 6.7 to 7.7 MB/s against 7.1 to 7.7,
 with medians of 7.3 and 7.5. The share that is not saved **rose** from a median of 8% (7 to 24) to 17% (12 to 28), also in runs in which no store was dropped.
+The cause is not isolated. On a later commit and a contended host, builds without the early call of substitutes, and without the stores' departure from a late coordinator, each had 10 to 12% in three runs; a fourth exceeded its 150 s.
+There was no control run.
