@@ -47,3 +47,9 @@ and applied that version again. Only the first violation of such a report counts
 - That the unseeded noise of the private step-size test was near its limit. Eleven runs varied by at most 0.05 for either batch size, with at least 0.54 to spare.
 - That a delay of 1.2 s in each residual check would reproduce the final check's failure. It took eight rounds without a check.
 - That `taskset` confines the load. Dozens of clusters on one disk raised commits to 2 s, so later runs kept their files in memory.
+
+## A member that returns after the next roster
+
+`TestRestoreThatLosesOnlyUnsentDeltasIsReported` timed out once under the race detector at a load of about 100. Its member stops cleanly, which announces an absence, and restarts.
+The other member's agent took an update from its residual and closed the round 0.14 s after that restart, so the next roster lacked the first member, and the test drove nobody in it.
+Forcing that order reproduced the stall, and the member got its task one round later, as the manual says. The test was wrong: the other member now sends only after a delta, and the test waits for the return. Its assertions are unchanged.

@@ -26,10 +26,12 @@ func TestRestoreThatLosesOnlyUnsentDeltasIsReported(t *testing.T) {
 	cluster, proxy := startCluster(t), startProxy(t)
 	m, other := cluster.joinMember("firm", proxy.URL), cluster.joinMember("other firm", "")
 	cluster.createRun(func(settings *protocol.RunSettings) { settings.QuorumPercent, settings.TrainingSeconds = 50, 0 })
+	other.trainer.Mode = member.ModeLockstep // Otherwise its agent could close a round while m is away.
 	other.startAgent()
 	m.startAgent()
 	submitOnline := func(task *member.Task) {
 		m.startAgent()
+		m.waitUntilAway(false) // The next round's roster must have m.
 		m.submitLateDelta(task, other)
 		m.waitForTask()
 	}
