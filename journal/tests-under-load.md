@@ -52,4 +52,4 @@ and applied that version again. Only the first violation of such a report counts
 
 `TestRestoreThatLosesOnlyUnsentDeltasIsReported` timed out once under the race detector at a load of about 100. Its member stops cleanly, which announces an absence, and restarts.
 The other member's agent took an update from its residual and closed the round 0.14 s after that restart, so the next roster lacked the first member, and the test drove nobody in it.
-Forcing that order reproduced the stall, and the member got its task one round later, as the manual says. The test was wrong: the other member now sends only after a delta, and the test waits for the return. Its assertions are unchanged.
+Forcing that order reproduced the stall, and the member got its task one round later, after its return. The test was wrong: the other member now sends only after a delta, and the test waits for the return. Its assertions are unchanged.

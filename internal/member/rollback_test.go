@@ -31,6 +31,7 @@ func TestRestoreThatLosesOnlyUnsentDeltasIsReported(t *testing.T) {
 	m.startAgent()
 	submitOnline := func(task *member.Task) {
 		m.startAgent()
+		m.waitForTask()        // Only a member with a ready trainer returns.
 		m.waitUntilAway(false) // The next round's roster must have m.
 		m.submitLateDelta(task, other)
 		m.waitForTask()
