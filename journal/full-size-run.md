@@ -120,8 +120,6 @@ One machine was lost in round 19 or 20, for an unknown reason. Its part in the m
 The test loss fell from 4.186 to 3.619, and was lowest at the end. **That misses DiLoCo's 3.600**, or 3.585 after further tuning,
 for which DiLoCo needs a calculated 5,520 s. The figures are from one run of commit `29ab5d5`.
 
-![Test loss against wall-clock time](../docs/full-size-run.png)
-
 The run does not show the defaults at their intended speed:
 
 - The emulated link also scaled the manifest, which does not grow with the adapter. That added about a third to every round's transfers.
@@ -130,7 +128,7 @@ The run does not show the defaults at their intended speed:
   that lag; the [journal](pipelined-rounds.md#emulating-the-scale-workload) has the cause.
 - The coordinate map had an eigenvalue floor of 0.5 instead of the default 0.3.
 
-The emulator and the agent are corrected, but the run has not been repeated.
+The emulator and the agent are corrected, and [later runs](where-the-time-goes.md) replace this one.
 
 It also counted the coordinate map within the step's 3.75 s, which favoured it by a tenth. A later
 [rehearsal with 100 trainers](real-trainer-overhead.md) charges the map and compares real trainers with the simulator.
@@ -161,5 +159,4 @@ Traffic passes through user-space tunnels on the same vCPUs. [benchmarks/consort
 | `verify` | Passes: all manifests, the weights of the last 12 versions and the sums of the last 3 rounds |
 | Peak memory | 0.13 GB per coordinator, 0.97 GB per trainer |
 
-[report.json](../benchmarks/consortium/report.json) has each version's figures, and [members.csv](../benchmarks/consortium/members.csv) each member's.
 400 trainers with a 36M-parameter adapter, hostile members and power losses were [measured only with blocking rounds](full-size-run.md#the-run-with-blocking-rounds).

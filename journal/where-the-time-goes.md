@@ -1,7 +1,7 @@
 # Where the time goes
 
 **Question for many machines.** How long do 400 real trainers with real agents need for tuned DiLoCo's loss on `scale`, does the simulator predict that time within 10%, and in which phases is it spent?
-A changed map needs the simulator's 400 members again, on a machine of their own. 400 real members need 70 GB and an unloaded clock, which one shared machine of 32 cores does not offer. [Where a round goes](where-a-round-goes.md) has the servers' side with full-size adapters.
+400 members need 70 GB and an unloaded clock, which one shared machine of 32 cores does not offer. [Where a round goes](where-a-round-goes.md) has the servers' side with full-size adapters.
 
 ## Method
 
@@ -9,24 +9,125 @@ A changed map needs the simulator's 400 members again, on a machine of their own
 apart from the duration and the scaled `slowest_link_mbit`. [benchmarks/consortium](../benchmarks/consortium/README.md) has the commands and writes these tables. Each figure is from one run, with seed 1's data.
 
 - **Emulated:** steps of 3.98 to 15.9 s (3.75 s and the map's 6.2%), and one link of 5 Mbit/s per member for both directions, on which transfers count as for 40M parameters.
-  All work of a trainer's main thread is slowed like its steps, about 60 to 250 times.
+  A step includes its tokenizing, and all other work of the main thread is slowed as much, about 60 to 250 times.
 - **Not emulated:** agents and servers handle the real 393,216 parameters, so selection, replication, merge and publication take milliseconds. The simulator charges 1 s a round for them. Round trips are the proxy's 20 ms.
 - **Phases** come from the logs of agents, coordinators and trainers. A round's rows are medians over the rounds. A trainer's steps for a round can end after that round, because a step outlasts it.
 - **Shares** are samples: of the main thread's stack four times a second, and of the threads' states in `/proc` twice a second. A process is on disk if any thread is in an uninterruptible wait.
 - **The clock** starts at `run create` and omits version 0's download, which DiLoCo also gets for free. It ends with the last publication.
 
-## The first run
+## The last run
 
-| | Seconds | Test loss | Tokens | How it was counted |
-| --- | --- | --- | --- | --- |
-| **Measured** | **1,853** | **3.597** | 10.86M | 1,870 s from `run create` to version 278, without 16.5 s for version 0 |
-| The same for DiLoCo's 3.585 | about 2,090 | | | Extrapolated: a tenth more time is worth 0.01 |
-| The simulator | 1,664 | 3.590 | 11.15M | By the same rule it needs 1,550 s for 3.597, so real trainers need **20% more** |
-| Limit of this recipe for 3.585 | 1,580 | | 11.7M | The simulator's tokens at 7,389 a second: all members in plain steps, all the time |
-| Limit of the hardware for 3.585 | about 800 | | about 6M | The same rate with the tokens of centralized training, which on `quick` needs [half as many](delay-limits-the-step.md) |
-| Tuned DiLoCo | 5,520 | 3.585 | | On the simulator's clock |
+Commit `201e3871`. It differs from the release in two ways that can affect the loss: it has the finer coordinate map of `1e06b189`, which was reverted, and it lacks the earlier decay of `84f2d091`.
 
-**DiLoCo's loss was missed, and so was the simulator's time within 10%.** `verify` passed, and no trainer failed.
+| For a test loss of 3.585 | Seconds | Tokens | How it was counted |
+| --- | --- | --- | --- |
+| **Measured** | **2,010** | 11.66M | 2,027 s from `run create` to version 337, without 16.4 s for version 0. Only the last version has that loss, and only to three decimals: 3.5850 against DiLoCo's 3.5845 |
+| Tuned DiLoCo | 5,520 | | On the simulator's clock. The run is **2.75 times** sooner, against a goal of 3. With overlapped transfers DiLoCo has 3.581 after 4,480 s, so the goal of 2.3 against that is missed too |
+| The simulator | about 1,740 | about 11.7M | With the released map it has 3.5895 after 1,664 s, and a tenth more time is worth 0.01. Real trainers need **15% more**, against a goal of 10% |
+| Limit of this recipe | 1,580 | 11.66M | At 7,389 tokens a second: all members in plain steps, all the time |
+| **Limit of the hardware** | **about 550** | about 4M | That rate with the tokens of centralized AdamW in the run's coordinates. One untuned run, with batches of 16, had 3.546 after 5.5M tokens (744 s). The same rule gives 3.8M by the test loss and 4.4M by the validation loss |
+
+The run takes 1.27 times the limit of its recipe, and **3.7 times that of the hardware**; the aim was 2. `verify` passed, and all 400 trainers finished.
+
+| Phase | Members | 50% done, s | 90% | Last | One request: median, s | Slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Start**, from `run create` |
+| Head of the map | 400 | 25.4 | 25.6 | 25.9 | 25.4 | 25.8 |
+| First version | 400 | 41.8 | 42.1 | 42.4 | 16.4 | 16.7 |
+| First step begins | 400 | 43.0 | 43.2 | 43.4 | 43.0 | 43.4 |
+| First saved update | 400 | 64.5 | 79.7 | 92.8 | 2.67 | 4.26 |
+| Preconditioner in use | 400 | 128 | 142 | 160 | 0.005 | 1.60 |
+| **A round**, from the previous publication |
+| Preview download | 400 | 2.20 | 2.34 | 3.42 | 2.18 | 3.37 |
+| Training | 260 | 9.40 | 15.5 | 21.6 | 6.77 | 16.9 |
+| Hand-over to the agent | 260 | 10.3 | 17.2 | 24.9 | 0.073 | 0.19 |
+| Selection and encoding | 248 | 2.85 | 3.14 | 4.98 | 0.005 | 0.034 |
+| Upload | 240 | 4.86 | 5.28 | 5.63 | 2.04 | 3.58 |
+| Replication and receipt | 240 | 4.88 | 5.29 | 5.64 | 0.011 | 0.25 |
+| Merge | 1 | 5.59 | 5.59 | 5.59 | 0.004 | 0.017 |
+| Publication | 1 | 5.61 | 5.61 | 5.61 | 0.022 | 0.038 |
+| **End**, from the last publication |
+| Exact last version | 400 | 217 | 217 | 338 | 217 | 331 |
+| Final comparison, and the trainer's exit | 400 | 233 | 246 | 345 | 233 | 337 |
+
+| Resource | Shares of the time |
+| --- | --- |
+| Trainer's main thread | steps 80.5%, shrinkage 4.1%, hand-over 3.1%, tokenizing 3.0%, evaluation 2.7%, probes 2.1%, start point 0.7%, write_file 0.7%, compute_change 0.7%, record_round 0.5%, train_on_corpus 0.3%, check_model 0.3%, <genexpr> 0.3%, waiting: task 0.2% |
+| Member's link | receiving 39.7%, idle 38.0%, sending 21.4%, both 1.0% |
+| Agent | sleeping 97.5%, running 2.4%; 0.015 cores |
+| Members' machines | idle 71.8%, busy 26.1%, steal 2.1%; 0.9 Mbit/s sent |
+| coordinator-1 | sleeping 73.7%, running 24.1%, disk 2.2%; 0.334 cores. Its machine: idle 86.6%, busy 13.3%; 11.4 Mbit/s sent |
+| coordinator-2 | sleeping 61.9%, running 32.7%, disk 5.4%; 0.452 cores. Its machine: idle 81.7%, busy 18.2%; 9.4 Mbit/s sent |
+| coordinator-3 | sleeping 55.8%, running 37.9%, disk 6.2%; 0.558 cores. Its machine: idle 75.2%, busy 23.0%, steal 1.8%; 9.8 Mbit/s sent |
+
+| Mean of a round's saved updates | First 90% | Last 10% | The last |
+| --- | --- | --- | --- |
+| Receiving, s | 2.17 | 2.25 | 2.27 |
+| Waiting for the planned start, s | 0.67 | 0.92 | 1.12 |
+| Selecting, encoding and on disk, s | 0.01 | 0.01 | 0.01 |
+| Sending, s | 2.07 | 2.39 | 2.45 |
+| Waiting for the receipt, s | 0.02 | 0.01 | 0.01 |
+| Waiting for 90% of the others, s | 0.48 | 0.00 | 0.00 |
+| Download during the upload, s | 0.09 | 0.06 | 0.06 |
+| Share that substitutes | 0.00 | 0.00 | 0.02 |
+| Share without a delta | 0.96 | 1.00 | 1.00 |
+| Trainer's speed | 0.55 | 0.50 | 0.45 |
+| Machine's steal share | 0.02 | 0.03 | 0.05 |
+
+The names with an underscore, and `<genexpr>`, are functions outside the named activities.
+
+**Members compute, and do not wait.** A trainer waits for its agent or the network for 0.2% of its time. Links are idle for 38%, and coordinators use 0.3 to 0.6 of their 4 cores.
+
+**Why the last were last.**
+
+| Phase | Long tail | Cause |
+| --- | --- | --- |
+| A round | 0.35 s of 5.6 s | The last tenth start 0.25 s later by their own plans, and send for 0.3 s longer. The very last is on a machine with 5% steal time instead of 2%, and is a substitute in 2% of the rounds |
+| Training and hand-over | 6 to 8 s | Slower machines, whose step spans three rounds. No round waits for them |
+| First saved update | 13 s | Slower machines, with a mean speed of 0.28 against 0.57 in the first run. A first delta needs a step and probes, so rounds 1 and 2 take 25 s each |
+| The end | 99 s | A fault. The exact version takes 217 s, but seven members took each coordinator in turn for slow, switched four or more times, and received 2.1 MB instead of 1.36 in up to 338 s. The first run had no such case. Whether the client or the emulated link starts it was not isolated |
+
+## What changed between the runs
+
+Differences of the loss below 0.003 mean nothing, so only the direct measurements separate the changes.
+
+| | First run | Second | Last |
+| --- | --- | --- | --- |
+| Seconds; test loss | 1,853; 3.597 | 2,013; 3.586 | 2,010; 3.585 |
+| Seconds for 3.585, by the rule above | 2,090 | 2,035 | 2,010 |
+| Tokens per second | 5,860 | 5,800 | 5,800 |
+| Median round, s | 5.99 | 5.21 | 5.61 |
+| From a step's end to the preview with its first update, s: mean; slowest 1% | 18.4; 65 | 12.7; 23 | 11.5; 23 |
+| Uploads that were not saved | 15% | 7% | 5% |
+| Download during an upload, s | 0.23 | 2.39 | 0.09 |
+| Median update, of 15.7 kB | 13.0 in the first 77 rounds | 11.1 | 12.7 |
+
+| Finding | Change | Gain by itself |
+| --- | --- | --- |
+| A trainer kept its change in a standby round, so the next update lacked it. One met 13 such rounds in a row | Second run: a member whose step does not fit gets no standby task, and uploads from its residual | The delay above. Hand-overs rose from 1.7 to 3.1% of the time |
+| That made uploads share the link with the preview. The agent took it for a slow link, started still earlier, and shrank its updates | Last run: it discounts the bytes that it received meanwhile | The last two rows |
+| Each visit of a passage drew a random window, and the benchmark's sections ended in short passages. The simulator repeats nothing | Second run: each pass moves the window by the golden ratio, and a section is one passage | In a replay of the sampling, repeated tokens fall from 9.1% to 6.9% with the first, to 7.8% with the second, and to 0.6% with both |
+| A step tokenized 4,000 characters for 128 tokens | Last run: only the text near the window | 2.3 to 0.6 ms, medians of three alternating runs; 4.9 to 3.0% of the main thread |
+| The link emulation scaled only downloads above 30 kB, and a preview has 13 kB | Before the first run: 4 kB, from the start | Earlier rehearsals with previews can have had free downloads |
+
+**Wrong guesses.** Cheaper tokenizing was meant to give more steps. It cannot here, because the emulation counts it within a step's fixed time, and the tokens per second did not move.
+The last tenth of a round was first blamed on later targets, but both groups had 4.9 s. The shorter delay was expected to gain 0.006, and all changes together gained 0.004.
+
+**Abandoned.** A simulator run with the finer map, on one more machine, was stopped after about 110 rounds. It did not need a borrowed machine. Its validation loss oscillated by up to 0.02 between evaluations, as the real runs' test loss does.
+
+## What stands in the way
+
+1. **Tokens: a factor of 2.9.** The recipe needs 11.7M where centralized training needs about 4M. Real trainers need no more than the simulator, so no scheduling of trainers, agents or servers as they are will recover it.
+   A step takes 11.5 s to reach a preview, and its entries then still [wait for their partitions](delay-limits-the-step.md). At that delay the step size is already at its limit: versions 119, 123 and 127 have 3.748, 3.786 and 3.729.
+   A selected member's link is busy for 4.3 s of a round's 5.6 s, so a much shorter round needs fewer bytes.
+2. **A submission for every step: 16% of the trainer's time,** where the simulator charges 2.3%. That is the whole difference between the two. Shrinkage takes 4.1%, the hand-over 3.1%, evaluation 2.7% and probes 2.1%.
+   About 2% is file writes and checks that do not grow with the adapter, and which the emulation exaggerates. Submitting less often is what caused the first run's delay.
+3. **The map: 6.2%** of each step by the emulation's assumption, and 25 s for its head and the specification.
+4. **After the clock has stopped,** a member needs 233 s more for the exact result, nearly all of it for the download.
+
+## The first run's tables
+
+The code before the changes above. 55 members had too few sections to hold any out, and evaluated nothing.
 
 | Phase | Members | 50% done, s | 90% | Last | One request: median, s | Slowest 1% |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -72,18 +173,3 @@ apart from the duration and the scaled `slowest_link_mbit`. [benchmarks/consorti
 | Share without a delta | 0.89 | 0.99 | 0.98 |
 | Trainer's speed | 0.56 | 0.46 | 0.41 |
 | Machine's steal share | 0.02 | 0.02 | 0.02 |
-
-**Members compute, and do not wait.** A trainer waits for its agent or the network for 0.3% of its time. Links are idle for 42%, and the servers for about half. But 19% of the trainer's work is not steps,
-where the simulator charges 2.3%. A step outlasts the 3 s before an upload starts, so nearly every step pays for a whole submission.
-
-**Why the last were last.** In a round, the last tenth started to send 0.5 s later, by the agents' own plans. Their transfers are 0.2 s longer, and their machines have no more steal time.
-The first guess, that the leader had given them later targets, was wrong: both groups had 4.9 s.
-In 16% of the rounds the last was a substitute, which makes a round of about 9 s. The tail is 0.5 s of 6 s. In round 1 the last were the slowest trainers, whose first step and probes take up to 54 s.
-At the end, every member downloads the exact version for 217 s, and the slowest then evaluate for 47 s more.
-
-**A step is late.** From its end, a member waits a mean of 18.4 s for the preview of the first update with it, and over 65 s in 1% of the cases. The simulator's rounds imply about 12 s. 90% of the updates are selected without the round's delta.
-A trainer kept its change in a standby round, so the next update lacked it, and a slow trainer met 13 standby rounds in a row.
-
-**Data are repeated early.** Each visit of a passage drew a random window. A replay of that sampling on these members' text repeats 9.1% of the tokens, where the simulator repeats none.
-
-**The earlier emulation was wrong for previews.** It scaled only downloads above 30 kB, and a preview has 13 kB. The threshold is now 4 kB, and the link is limited from the start.
