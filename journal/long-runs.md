@@ -139,3 +139,17 @@ sparsemerge bench --members 400 --parameters 50000 --compression 100 --training-
 | Largest data directory in each tenth, MiB | 29, 59, 35, 69, 45, 51, 57, 53, 63, 63 | 18, 19, 20, 22, 26, 30, 34, 38, 47, 48 |
 
 Without faults, memory is flat; with them it drifts up by about a tenth. The disk grows by about 33 kB per round, most of it the manifest, which is kept.
+
+## The commands with 400 members
+
+These are too long for the test suite. After `make build-faults`, neither should report a violation. They were last run on 0.5.0.
+
+```sh
+sparsemerge bench --members 400 --parameters 50000 --training-seconds 0.05 --deadline-seconds 5 \
+  --hostile 4 --agents 3 --work-directory /dev/shm --json FLAGS
+```
+
+| `FLAGS` | Checks |
+| --- | --- |
+| `--rounds 1000 --faults --fault-count 300 --seed 2027` | The guarantees under every [fault](../docs/load-generator.md#faults) |
+| `--rounds 1000 --seed 14` | That the memory in the report's `usage` stays flat |
