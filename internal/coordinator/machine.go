@@ -21,7 +21,7 @@ type machine struct {
 	mutex sync.RWMutex
 	state *round.State
 	// earlierState holds the state until the log has a command of round.FormatVersion. state is empty meanwhile.
-	earlierState *legacy.State
+	earlierState *legacy.Machine
 	// runs has the current runs of state.
 	runs map[protocol.RunID]*runMachine
 	// keyRevision is a random text that changes whenever a member's key may have become invalid. It is empty until then.
@@ -37,7 +37,7 @@ type machine struct {
 
 func newMachine(addRevocations func(protocol.Revocations)) *machine {
 	return &machine{
-		state: round.NewState(), earlierState: legacy.NewState(),
+		state: round.NewState(), earlierState: legacy.NewMachine(),
 		runs: map[protocol.RunID]*runMachine{}, evaluations: make(chan struct{}, 1),
 		addRevocations: addRevocations,
 	}
@@ -48,8 +48,10 @@ func newMachine(addRevocations func(protocol.Revocations)) *machine {
 func (m *machine) ApplyCommand(content []byte) []byte {
 	var command round.Command
 	if err := json.Unmarshal(content, &command); err != nil || !command.IsSupported() {
-		if m.applyEarlierCommand(content) {
-			return nil
+		if legacy.IsEarlierFormat(content) {
+			if err = m.applyEarlierCommand(content); err == nil {
+				return nil
+			}
 		}
 		panic(fmt.Sprintf("log entry %.200q is not a command of format version %d; upgrade this replica: %v", content, round.FormatVersion, err))
 	}

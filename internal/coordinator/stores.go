@@ -59,5 +59,5 @@ func (m *machine) canRetire(id uint64) bool {
 		return false
 	}
 	defer m.mutex.RUnlock()
-	return m.state.Stores.CanRetire(identity.FormatNodeName(identity.RoleCoordinator, id))
+	return m.earlierState == nil && m.state.Stores.CanRetire(identity.FormatNodeName(identity.RoleCoordinator, id))
 }

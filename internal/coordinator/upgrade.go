@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -11,37 +10,33 @@ import (
 	"sparsemerge/internal/platform/identity"
 )
 
-// applyEarlierCommand applies content if it is a command of an earlier release. Its proposer runs that release, and computes
-// the result itself.
-func (m *machine) applyEarlierCommand(content []byte) (isSupported bool) {
-	var command legacy.Command
-	if err := json.Unmarshal(content, &command); err != nil || !command.IsSupported() {
-		return false
-	}
+// applyEarlierCommand applies a command of an earlier release. Its proposer runs that release, and computes the result itself.
+func (m *machine) applyEarlierCommand(content []byte) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.earlierState == nil {
-		return true
+		return nil
 	}
-	m.earlierState.ApplyCommand(&command)
-	if command.Restore != nil {
+	isRestore, err := m.earlierState.ApplyCommand(content)
+	if err != nil {
+		return err
+	}
+	if isRestore {
 		_, m.unlistedBlobs, _ = m.earlierState.TakeSnapshot() // The next snapshot reports an error.
 	}
-	if command.RevokeCertificates != nil || command.Restore != nil {
-		m.addRevocations(m.earlierState.Revocations)
-	}
-	return true
+	m.addRevocations(m.earlierState.GetRevocations())
+	return nil
 }
 
 func (m *machine) restoreEarlierSnapshot(content []byte) error {
-	state, err := legacy.ParseState(content)
+	state, err := legacy.ParseMachine(content)
 	if err != nil {
 		return err
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state, m.earlierState = round.NewState(), state
-	m.addRevocations(state.Revocations)
+	m.addRevocations(state.GetRevocations())
 	return nil
 }
 

@@ -17,6 +17,7 @@ func TestTheUpgradeWaitsForAMajorityAndForEveryRunningReplica(t *testing.T) {
 		allowsWithTwo, allowsWithThree bool
 	}{
 		"this release":  {http.StatusOK, round.FormatVersion, true, true},
+		"release 0.6.0": {http.StatusOK, 6, false, false},
 		"release 0.5.0": {http.StatusOK, 5, false, false},
 		"release 0.1.0": {http.StatusNotFound, 0, false, false},
 		"unavailable":   {http.StatusServiceUnavailable, 0, false, true},

@@ -35,7 +35,7 @@ func buildRelease(t *testing.T, commit string) (binaryPath string) {
 
 func TestRunOfEachReleaseFinishesAfterARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	for release, commit := range map[string]string{"0.1.0": "5e530a3", "0.2.0": "311e26a", "0.3.0": "4deb158", "0.4.0": "62ecff2", "0.5.0": "1cffccd"} {
+	for release, commit := range map[string]string{"0.1.0": "5e530a3", "0.2.0": "311e26a", "0.3.0": "4deb158", "0.4.0": "62ecff2", "0.5.0": "1cffccd", "0.6.0": "0135bd31"} {
 		t.Run(release, func(t *testing.T) { checkRollingUpgrade(t, commit, release >= "0.4.0") })
 	}
 }

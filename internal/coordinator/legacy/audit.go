@@ -5,16 +5,16 @@ import (
 	"maps"
 	"slices"
 
-	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/format/protocol"
 )
 
 // recordLimit is how many refusals, and how many state losses, are logged per member and round.
 const recordLimit = 8
 
-// AuditLog differs from round.AuditLog in its Activity.
+// AuditLog differs from format6.AuditLog in its Activity.
 type AuditLog struct {
-	round.AuditLog
+	format6.AuditLog
 	Activity Activity `json:"activity,omitzero"`
 }
 
@@ -30,12 +30,12 @@ func (s *State) resetAuditLimits(run *Run, log auditor) {
 				log(protocol.AuditRecord{Event: protocol.EventRefusalsCounted, Run: run.ID, Round: run.GetVersion(), Member: member.ID, Code: code, Count: count})
 			}
 		}
-		member.Logged = round.LoggedCounts{}
+		member.Logged = format6.LoggedCounts{}
 	}
 }
 
 // LogRefusal records a refused update, up to the member's limit.
-type LogRefusal round.LogRefusal
+type LogRefusal format6.LogRefusal
 
 func (c *LogRefusal) applyTo(s *State, log auditor) {
 	member := s.GetMember(c.Member)
@@ -45,13 +45,13 @@ func (c *LogRefusal) applyTo(s *State, log auditor) {
 	member.Logged.Refusals++
 	s.Audit.RefusalCounts[c.Refusal.Code]++
 	s.updateRefusals(c.Member, c.Refusal.Code, func(refusals *protocol.MemberRefusals) {
-		*refusals = protocol.MemberRefusals{Count: refusals.Count + 1, LastRound: c.Round, LastTime: s.commandTime, LastMessage: round.TruncateDetail(c.Refusal.Message)}
+		*refusals = protocol.MemberRefusals{Count: refusals.Count + 1, LastRound: c.Round, LastTime: s.commandTime, LastMessage: format6.TruncateDetail(c.Refusal.Message)}
 	})
 	log(protocol.AuditRecord{Event: protocol.EventRefused, Run: c.Run, Round: c.Round, Member: c.Member, Code: c.Refusal.Code, Detail: c.Refusal.Message})
 }
 
 // CountRefusals adds the refusals and stale updates that one replica has counted without a record.
-type CountRefusals round.CountRefusals
+type CountRefusals format6.CountRefusals
 
 func (c *CountRefusals) applyTo(s *State, log auditor) {
 	for code, count := range c.Counts {
@@ -72,7 +72,7 @@ func (c *CountRefusals) applyTo(s *State, log auditor) {
 }
 
 // LogStateLoss records that a member's disk was lost or rolled back. A repeated report is ignored.
-type LogStateLoss round.LogStateLoss
+type LogStateLoss format6.LogStateLoss
 
 func (c *LogStateLoss) applyTo(s *State, log auditor) {
 	run := s.findRun(c.Run)
@@ -97,11 +97,11 @@ func (c *LogStateLoss) applyTo(s *State, log auditor) {
 }
 
 // ArchiveAudit replaces the oldest pending records with the blob that holds them.
-type ArchiveAudit round.AuditArchive
+type ArchiveAudit format6.AuditArchive
 
 func (c *ArchiveAudit) applyTo(s *State, _ auditor) {
 	if len(s.Audit.Pending) > 0 && s.Audit.Pending[0].Sequence == c.FirstSequence {
-		s.Audit.Archives = append(s.Audit.Archives, round.AuditArchive(*c))
+		s.Audit.Archives = append(s.Audit.Archives, format6.AuditArchive(*c))
 		s.Audit.Pending = slices.Clone(s.Audit.Pending[c.LastSequence-c.FirstSequence+1:])
 	}
 }

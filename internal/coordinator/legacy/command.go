@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -43,12 +43,12 @@ type Command struct {
 	RecordResult  *RecordResult  `json:"record_result,omitempty"`
 	Screen        *Screen        `json:"screen,omitempty"`
 
-	LogRefusal    *LogRefusal    `json:"log_refusal,omitempty"`
-	LogStateLoss  *LogStateLoss  `json:"log_state_loss,omitempty"`
-	CountRefusals *CountRefusals `json:"count_refusals,omitempty"`
-	ArchiveAudit  *ArchiveAudit  `json:"archive_audit,omitempty"`
-	Restore       *Restore       `json:"restore,omitempty"`
-	Upgrade       *round.Upgrade `json:"upgrade,omitempty"`
+	LogRefusal    *LogRefusal      `json:"log_refusal,omitempty"`
+	LogStateLoss  *LogStateLoss    `json:"log_state_loss,omitempty"`
+	CountRefusals *CountRefusals   `json:"count_refusals,omitempty"`
+	ArchiveAudit  *ArchiveAudit    `json:"archive_audit,omitempty"`
+	Restore       *Restore         `json:"restore,omitempty"`
+	Upgrade       *format6.Upgrade `json:"upgrade,omitempty"`
 
 	RevokeCertificates *RevokeCertificates `json:"revoke_certificates,omitempty"`
 	RecordConnection   *RecordConnection   `json:"record_connection,omitempty"`
@@ -100,7 +100,7 @@ func (s *State) ApplyCommand(command *Command) {
 	s.commandTime = command.Time
 	log := func(record protocol.AuditRecord) { s.Audit.AppendRecord(record, command.Time) }
 	switch operation := command.getOperation().(type) {
-	case *round.Upgrade:
+	case *format6.Upgrade:
 		if !s.HasFormat(command.FormatVersion) {
 			s.upgradeFormat(command.FormatVersion)
 			s.CommandCount = max(s.CommandCount, operation.CommandCount)

@@ -4,15 +4,15 @@ import (
 	"maps"
 	"slices"
 
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/coordinator/legacy/regression"
-	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
 
 // convertEvaluation records the version that release 0.5.0 would export now, which an active run keeps until it advances.
 // The best version becomes the start, because version 0 may be deleted, and the baselines become its scores.
-func (r *Run) convertEvaluation() round.Evaluation {
-	losses, converted := &r.Losses, round.NewEvaluation()
+func (r *Run) convertEvaluation() format6.Evaluation {
+	losses, converted := &r.Losses, format6.NewEvaluation()
 	if r.Ending == protocol.RunFinished && losses.Result == nil && losses.Votes != nil {
 		r.recordFinalResult()
 	}
@@ -41,7 +41,7 @@ func (r *Run) convertEvaluation() round.Evaluation {
 }
 
 // addStartScore omits a baseline that may be of a damaged version, or that does not identify its sample.
-func addStartScore(converted *round.Evaluation, member uint32, baseline regression.Baseline) {
+func addStartScore(converted *format6.Evaluation, member uint32, baseline regression.Baseline) {
 	_, isReported := converted.Reports[member].Scores[converted.StartVersion]
 	if !isReported && !baseline.IsProvisional && baseline.BaseLoss != 0 {
 		converted.AddScore(member, protocol.Evaluation{

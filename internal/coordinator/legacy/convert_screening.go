@@ -2,7 +2,7 @@ package legacy
 
 import "sparsemerge/internal/format/protocol"
 
-// The bounds of the single sum of evidence in round.FormatVersion: the largest without a weight limit, the one at which a
+// The bounds of the single sum of evidence in format6.FormatVersion: the largest without a weight limit, the one at which a
 // limit starts, and the largest.
 const convertedEvidenceLimit, convertedInitialEvidence, convertedMaximumEvidence = 6, 9, 12
 

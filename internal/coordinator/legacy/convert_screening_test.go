@@ -7,13 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/coordinator/legacy"
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
 
 func TestAnAutomaticSuspensionBecomesAWeightLimit(t *testing.T) {
 	state := legacy.NewState()
-	state.ApplyCommand(&legacy.Command{FormatVersion: legacy.FormatVersion, Upgrade: &round.Upgrade{}})
+	state.ApplyCommand(&legacy.Command{FormatVersion: legacy.FormatVersion, Upgrade: &format6.Upgrade{}})
 	state.ApplyCommand(&legacy.Command{CreateRun: &legacy.CreateRun{Request: protocol.RunRequest{Settings: protocol.GetDefaultRunSettings()}}})
 	state.Members = []*legacy.Member{
 		{ID: 1, Name: "screened", State: protocol.MemberSuspended, StateReason: "opposes", SuspensionEnd: 9},

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/coordinator/legacy"
-	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/testbed/knownbug"
 )
@@ -19,7 +19,7 @@ func TestKeyRotatedBeforeTheUpgradeIsKeptForStaleReceipts(t *testing.T) {
 	oldKey, newKey := ed25519.PublicKey(bytes.Repeat([]byte{1}, ed25519.PublicKeySize)), ed25519.PublicKey(bytes.Repeat([]byte{2}, ed25519.PublicKeySize))
 	checkRotation := func(formatVersion int) error {
 		state := legacy.NewState()
-		state.ApplyCommand(&legacy.Command{FormatVersion: formatVersion, Upgrade: &round.Upgrade{}})
+		state.ApplyCommand(&legacy.Command{FormatVersion: formatVersion, Upgrade: &format6.Upgrade{}})
 		state.ApplyCommand(&legacy.Command{Invite: &legacy.Invite{Invitations: []protocol.InvitationRequest{{Name: "firm", ContractCount: 1}}}})
 		state.ApplyCommand(&legacy.Command{Enrol: &legacy.Enrol{PublicKey: oldKey}})
 		state.ApplyCommand(&legacy.Command{RotateKey: &legacy.RotateKey{OldKey: oldKey, NewKey: newKey}})

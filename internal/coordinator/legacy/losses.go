@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/coordinator/legacy/regression"
-	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -107,7 +107,7 @@ func (l *Losses) downsamplePoints() {
 	if l.Votes != nil {
 		bestVersion = l.Votes.Tally.BestVersion
 	}
-	l.Final = round.DownsampleCurve(l.Final, *cmp.Or(bestVersion, new(uint32))) // Version 0 is the first point, which stays anyway.
+	l.Final = format6.DownsampleCurve(l.Final, *cmp.Or(bestVersion, new(uint32))) // Version 0 is the first point, which stays anyway.
 }
 
 // findBestVersion returns nil if most members have evaluated no version.

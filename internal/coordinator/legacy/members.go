@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
@@ -43,7 +43,7 @@ type Member struct {
 	StateMark protocol.StateMark `json:"state_mark,omitzero"`
 
 	// Logged counts the audit records that the member has caused since the last publication.
-	Logged round.LoggedCounts `json:"logged,omitzero"`
+	Logged format6.LoggedCounts `json:"logged,omitzero"`
 }
 
 // setSuspended changes the suspension of a member that is not revoked.
@@ -85,7 +85,7 @@ func (s *State) setKey(member *Member, key ed25519.PublicKey) {
 }
 
 // Invite registers invitations, all or none.
-type Invite round.Invite
+type Invite format6.Invite
 
 func (c *Invite) executeOn(s *State, log auditor) outcome {
 	memberCount, names := len(s.Members), map[string]bool{}
@@ -125,7 +125,7 @@ func (c *Invite) executeOn(s *State, log auditor) outcome {
 }
 
 // Enrol binds a key to an invitation.
-type Enrol round.Enrol
+type Enrol format6.Enrol
 
 func (c *Enrol) applyTo(s *State, log auditor) {
 	index := slices.IndexFunc(s.Members, func(member *Member) bool { return member.TokenDigest == c.TokenDigest })
@@ -142,12 +142,12 @@ func (c *Enrol) applyTo(s *State, log auditor) {
 }
 
 // RecordConnection records a member's first view request.
-type RecordConnection round.RecordConnection
+type RecordConnection format6.RecordConnection
 
 func (c *RecordConnection) applyTo(s *State, _ auditor) { s.GetMember(c.Member).HasConnected = true }
 
 // RotateKey replaces a member's key.
-type RotateKey round.RotateKey
+type RotateKey format6.RotateKey
 
 func (c *RotateKey) applyTo(s *State, log auditor) {
 	member := s.findValidKey(c.OldKey)
@@ -184,11 +184,11 @@ func (c *ChangeMember) executeOn(s *State, log auditor) outcome {
 		} else if member.State == protocol.MemberSuspended && s.HasFormat(ResultFormatVersion) {
 			member.EnrolsSuspended = true
 		}
-		member.State, member.StateReason, member.SuspensionEnd = protocol.MemberRevoked, round.TruncateDetail(c.Reason), 0
+		member.State, member.StateReason, member.SuspensionEnd = protocol.MemberRevoked, format6.TruncateDetail(c.Reason), 0
 		s.excludeMember(member.ID)
 	case c.Action == protocol.ActionSuspend && canSuspend:
 		member.setSuspended(true)
-		member.StateReason, member.SuspensionEnd = round.TruncateDetail(c.Reason), 0
+		member.StateReason, member.SuspensionEnd = format6.TruncateDetail(c.Reason), 0
 	case c.Action == protocol.ActionReinstate && canSuspend:
 		member.setSuspended(false)
 		member.StateReason, member.SuspensionEnd = "", 0

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/coordinator/legacy"
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 )
@@ -38,32 +39,60 @@ var expectedBlobCounts = map[string]int{
 	"0.5.0-screening.jsonl.gz":  46,
 }
 
-func replayLog(t *testing.T, path string) {
+// replayEntries returns the snapshot after the log at path, and its blobs.
+func replayEntries(t *testing.T, path string) (snapshot []byte, blobs []digest.Digest) {
 	file, err := os.Open(path)
 	require.NoError(t, err)
 	defer file.Close()
 	content, err := gzip.NewReader(file)
 	require.NoError(t, err)
-	state := legacy.NewState()
+	machine := legacy.NewMachine()
 	for decoder, index := json.NewDecoder(content), 0; decoder.More(); index++ {
 		var entry struct {
-			Command  legacy.Command `json:"command"`
-			Snapshot digest.Digest  `json:"snapshot"`
+			Command  json.RawMessage `json:"command"`
+			Snapshot digest.Digest   `json:"snapshot"`
 		}
 		require.NoError(t, decoder.Decode(&entry))
-		state.ApplyCommand(&entry.Command)
-		snapshot, err := json.Marshal(state)
+		_, err := machine.ApplyCommand(entry.Command)
+		require.NoError(t, err)
+		snapshot, err := machine.EncodeSnapshot()
 		require.NoError(t, err)
 		snapshot = bytes.ReplaceAll(snapshot, []byte(`"recipe":{"revision":1,`), []byte(`"recipe":{`))
 		require.Equal(t, entry.Snapshot.String(), digest.ComputeSHA256(snapshot).String(), "snapshot after entry %d: %s", index, snapshot)
 	}
-	require.NotEmpty(t, state.Runs)
-
-	_, blobs, err := state.TakeSnapshot()
+	snapshot, blobs, err = machine.TakeSnapshot()
 	require.NoError(t, err)
+	return snapshot, blobs
+}
+
+// The logs of release 0.6.0 are those of its scenario tests and of its clusters.
+func TestEachLogOfFormat6ReplaysAndConverts(t *testing.T) {
+	datadriven.Walk(t, "testdata/format6", func(t *testing.T, path string) {
+		snapshot, blobs := replayEntries(t, path)
+		earlier, err := format6.ParseState(snapshot)
+		require.NoError(t, err)
+		converted, err := legacy.ParseBackup(snapshot)
+		require.NoError(t, err)
+		require.Subset(t, blobs, converted.ListBlobs())
+		require.Len(t, converted.Members, len(earlier.Members))
+		require.Len(t, converted.Runs, len(earlier.Runs))
+		for index, run := range converted.Runs {
+			require.Equal(t, earlier.Runs[index].GetLastManifest(), run.GetLastManifest())
+			if earlierRound := earlier.Runs[index].Round; earlierRound != nil {
+				require.Equal(t, earlierRound.ListUpdates(), run.Round.ListUpdates())
+			}
+		}
+	})
+}
+
+func replayLog(t *testing.T, path string) {
+	snapshot, blobs := replayEntries(t, path)
+	state, err := legacy.ParseState(snapshot)
+	require.NoError(t, err)
+	require.NotEmpty(t, state.Runs)
 	require.Len(t, blobs, expectedBlobCounts[filepath.Base(path)])
 	memberCount, version := len(state.Members), state.GetLastRun().GetVersion()
-	state.ApplyCommand(&legacy.Command{FormatVersion: legacy.FormatVersion, Upgrade: &round.Upgrade{}})
+	state.ApplyCommand(&legacy.Command{FormatVersion: legacy.FormatVersion, Upgrade: &format6.Upgrade{}})
 	var results []uint32
 	for _, run := range state.Runs {
 		results = append(results, run.GetResult().Version)

@@ -3,7 +3,7 @@ package legacy
 import (
 	"time"
 
-	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -99,7 +99,7 @@ func (r *Round) HasQuorumArrived() bool {
 }
 
 // RecordContacts commits which members have lost or regained contact. An absent member gets no reservation.
-type RecordContacts round.RecordContacts
+type RecordContacts format6.RecordContacts
 
 func (c *RecordContacts) applyTo(s *State, _ auditor) {
 	run := s.findRun(c.Run)

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -30,7 +30,7 @@ func (r *Run) archiveRun() {
 }
 
 // AddCheckpoint replicates a checkpoint, which lets older deltas be dropped.
-type AddCheckpoint round.AddCheckpoint
+type AddCheckpoint format6.AddCheckpoint
 
 func (c *AddCheckpoint) applyTo(s *State, _ auditor) {
 	if run := s.findRun(c.Run); run != nil {
@@ -43,10 +43,10 @@ func (c *AddCheckpoint) applyTo(s *State, _ auditor) {
 // retainRound stores the updates of the newest version, and drops what the retention settings no longer keep. It pins the
 // closed versions that may still become the result.
 func (r *Run) retainRound(published *Round, countsEmptyRounds bool) {
-	updates := []round.RetainedUpdate{}
+	updates := []format6.RetainedUpdate{}
 	for _, member := range slices.Sorted(maps.Keys(published.Saved)) {
 		update := protocol.SavedUpdate{Member: member, Weight: published.Roster[member], Update: published.Saved[member].Digest}
-		updates = append(updates, round.RetainedUpdate{SavedUpdate: update})
+		updates = append(updates, format6.RetainedUpdate{SavedUpdate: update})
 	}
 	r.Retained.Payloads[r.GetVersion()] = updates
 	pinned := listVersions(r.findFallbackVersion(r.Losses.Trend))

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/format/protocol"
 )
 
 // RevokeCertificates adds to State.Revocations. Nothing removes a revocation.
-type RevokeCertificates round.RevokeCertificates
+type RevokeCertificates format6.RevokeCertificates
 
 func (c *RevokeCertificates) executeOn(s *State, log auditor) outcome {
 	union, isChanged := s.Revocations.ComputeUnion(c.Revocations)

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
@@ -37,11 +37,11 @@ type Round struct {
 	Pending map[uint32]PendingUpdate `json:"pending,omitempty"`
 }
 
-// SavedUpdate has the same form in round.FormatVersion.
-type SavedUpdate = round.SavedUpdate
+// SavedUpdate has the same form in format6.FormatVersion.
+type SavedUpdate = format6.SavedUpdate
 
-// PendingUpdate has the same form in round.FormatVersion.
-type PendingUpdate = round.PendingUpdate
+// PendingUpdate has the same form in format6.FormatVersion.
+type PendingUpdate = format6.PendingUpdate
 
 func (r *Round) hasStoredUpdate(member uint32) bool {
 	_, isSaved := r.Saved[member]

@@ -3,8 +3,8 @@ package legacy
 import (
 	"time"
 
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/coordinator/legacy/regression"
-	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
@@ -34,7 +34,7 @@ type Run struct {
 	Manifests         []digest.Digest       `json:"manifests"`
 	TrainedRoundCount int                   `json:"trained_round_count"`
 	LastPublication   *protocol.Publication `json:"last_publication,omitempty"`
-	Retained          round.Retained        `json:"retained"`
+	Retained          format6.Retained      `json:"retained"`
 
 	Participants map[uint32]Participant `json:"participants"`
 	Recipe       Recipe                 `json:"recipe"`
@@ -149,7 +149,7 @@ func (c *CreateRun) executeOn(s *State, log auditor) outcome {
 		ParameterCount: c.ParameterCount, Specification: c.Request.Specification, Recipe: c.Recipe,
 		CoordinateMap: c.CoordinateMap, CoordinateMapSize: c.CoordinateMapSize,
 		Manifests:    []digest.Digest{c.Manifest},
-		Retained:     round.NewRetained(protocol.BlobReference{Digest: c.Request.Checkpoint, Size: c.CheckpointSize}, protocol.BlobReference{}),
+		Retained:     format6.NewRetained(protocol.BlobReference{Digest: c.Request.Checkpoint, Size: c.CheckpointSize}, protocol.BlobReference{}),
 		Participants: map[uint32]Participant{},
 		Losses:       Losses{Reports: map[uint32]reports{}},
 	})
@@ -166,7 +166,7 @@ func (c *CreateRun) executeOn(s *State, log auditor) outcome {
 }
 
 // ControlRun is an operator action on a run.
-type ControlRun round.ControlRun
+type ControlRun format6.ControlRun
 
 func (c *ControlRun) executeOn(s *State, log auditor) outcome {
 	run, isStop := s.findRun(c.Run), c.Action == protocol.ActionStop

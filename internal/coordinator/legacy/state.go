@@ -1,6 +1,6 @@
-// Package legacy opens the replicated state of releases 0.1.0 to 0.5.0. It replays their log entries with their rules, and
-// ConvertState then gives the round.State. Every replica must reach the same state from the same log, so the effect of an
-// entry never changes. It borrows from package round what is unchanged there; the stored logs in testdata check that.
+// Package legacy opens the replicated state of releases 0.1.0 to 0.6.0. Machine replays their log entries with their rules,
+// and then converts the state to a round.State. Every replica must reach the same state from the same log, so the effect of an
+// entry never changes. State has the rules up to 0.5.0, and borrows from package format6 what 0.6.0 did not change.
 package legacy
 
 import (
@@ -9,8 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"sparsemerge/internal/coordinator/round"
-	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -37,7 +36,7 @@ type State struct {
 func NewState() *State {
 	return &State{
 		FormatVersion: BaseFormatVersion,
-		Audit:         AuditLog{AuditLog: round.NewState().Audit},
+		Audit:         AuditLog{AuditLog: format6.NewState().Audit},
 		membersByKey:  map[string]*Member{},
 		membersByName: map[string]*Member{},
 	}
@@ -60,19 +59,6 @@ func ParseState(content []byte) (*State, error) {
 		}
 	}
 	return state, nil
-}
-
-// TakeSnapshot returns the encoded state, and the blobs that it refers to, which the conversion preserves.
-func (s *State) TakeSnapshot() ([]byte, []digest.Digest, error) {
-	content, err := json.Marshal(s)
-	if err != nil {
-		return nil, nil, err
-	}
-	converted, err := ParseBackup(content)
-	if err != nil {
-		return nil, nil, err
-	}
-	return content, converted.ListBlobs(), nil
 }
 
 // GetLastRun returns the newest run, the only one that can be active, or nil.

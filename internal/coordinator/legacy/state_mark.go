@@ -1,12 +1,12 @@
 package legacy
 
 import (
-	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/format/digest"
 )
 
 // RecordStateMark advances Member.StateMark, unless Mark is from an older copy of the member's disk.
-type RecordStateMark round.RecordStateMark
+type RecordStateMark format6.RecordStateMark
 
 func (c *RecordStateMark) applyTo(s *State, _ auditor) {
 	const countLimit, valueLimit, stepLimit = 32, 1 << 53, 1 << 16

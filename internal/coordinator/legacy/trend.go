@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/coordinator/legacy/regression"
-	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -120,7 +120,7 @@ func (r *Run) selectTrendResult() uint32 {
 	}
 	if r.Settings.Privacy.IsRequired() {
 		points := r.Losses.ListPoints()
-		current := round.FindCurrentLoss(points)
+		current := format6.FindCurrentLoss(points)
 		for _, best := range points {
 			if best.Version == *bestVersion && current.Change <= 0 && current.Change-best.Change <= regression.PublicTextTolerance*best.Loss {
 				return r.GetVersion()
@@ -173,7 +173,7 @@ func (r *Run) convertTrend() regression.Tally {
 	for member, change := range trend.ReferenceChanges {
 		tally.Baselines[member] = regression.Baseline{Change: change, LastChange: change}
 	}
-	current := round.FindCurrentLoss(points)
+	current := format6.FindCurrentLoss(points)
 	if current == nil {
 		return tally
 	}

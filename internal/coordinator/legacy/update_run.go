@@ -1,12 +1,12 @@
 package legacy
 
 import (
-	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/format/protocol"
 )
 
 // UpdateRun replaces the settings of a run from the next round on. It reopens a run that has reached its rounds or its duration.
-type UpdateRun round.UpdateRun
+type UpdateRun format6.UpdateRun
 
 func (c *UpdateRun) executeOn(s *State, log auditor) outcome {
 	run, settings := s.findRun(c.Run), c.Update.Settings
@@ -23,7 +23,7 @@ func (c *UpdateRun) executeOn(s *State, log auditor) outcome {
 	if run.Round != nil {
 		firstRound++
 	}
-	for _, change := range round.ListSettingChanges(run.Settings, settings) {
+	for _, change := range format6.ListSettingChanges(run.Settings, settings) {
 		log(protocol.AuditRecord{Event: protocol.EventRunUpdated, Run: run.ID, Round: firstRound, Detail: change})
 	}
 	if !settings.Screening && s.HasFormat(ResultFormatVersion) {

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/coordinator/legacy"
-	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -34,7 +34,7 @@ func TestUpgradeReplacesOnlyTheDefaultsOfEarlierReleases(t *testing.T) {
 			state.ApplyCommand(&legacy.Command{CreateRun: &legacy.CreateRun{Request: protocol.RunRequest{Settings: test.stored}}})
 			run := state.GetLastRun()
 			run.TrainedRoundCount = test.trainedRoundCount
-			state.ApplyCommand(&legacy.Command{FormatVersion: legacy.FormatVersion, Upgrade: &round.Upgrade{}})
+			state.ApplyCommand(&legacy.Command{FormatVersion: legacy.FormatVersion, Upgrade: &format6.Upgrade{}})
 			require.Equal(t, test.expectedMinimum, run.Settings.MinimumUpdates)
 			require.InDelta(t, test.expectedRatio, run.Settings.WeightCapRatio, 0)
 		})
@@ -48,6 +48,6 @@ func TestUpgradeKeepsAMinimumThatTheUnsuspendedMembersReach(t *testing.T) {
 	}
 	settings := protocol.RunSettings{MinimumUpdates: 3, Privacy: protocol.GetDefaultRunSettings().Privacy}
 	state.ApplyCommand(&legacy.Command{CreateRun: &legacy.CreateRun{Request: protocol.RunRequest{Settings: settings}}})
-	state.ApplyCommand(&legacy.Command{FormatVersion: legacy.FormatVersion, Upgrade: &round.Upgrade{}})
+	state.ApplyCommand(&legacy.Command{FormatVersion: legacy.FormatVersion, Upgrade: &format6.Upgrade{}})
 	require.Equal(t, 3, state.GetLastRun().Settings.GetLeastUpdateCount())
 }

@@ -1,7 +1,7 @@
 package round
 
 // FormatVersion is that of snapshots and commands. Package legacy converts the earlier ones.
-const FormatVersion = 6
+const FormatVersion = 7
 
 // Upgrade is the first command of FormatVersion in a log. It is proposed once no replica runs an earlier release.
 type Upgrade struct {

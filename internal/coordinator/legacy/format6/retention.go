@@ -1,0 +1,174 @@
+package format6
+
+import (
+	"maps"
+	"slices"
+
+	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
+)
+
+// Retained lists, by version, the blobs of a run that the retention settings still keep.
+type Retained struct {
+	Checkpoints map[uint32]protocol.BlobReference `json:"checkpoints"`
+	// Deltas has a zero reference for an empty round.
+	Deltas   map[uint32]protocol.BlobReference `json:"deltas"`
+	Payloads map[uint32][]RetainedUpdate       `json:"payloads"`
+	// Previews is sorted by version, and empty if the newest version has no preview.
+	Previews []protocol.PreviewStep `json:"previews,omitempty"`
+	// CompressedStart holds version 0.
+	CompressedStart protocol.BlobReference `json:"compressed_start,omitzero"`
+	CompressedEnd   CompressedCheckpoint   `json:"compressed_end,omitzero"`
+}
+
+// NewRetained returns the blobs of a run at version 0.
+func NewRetained(initial, compressed protocol.BlobReference) Retained {
+	return Retained{
+		CompressedStart: compressed,
+		Checkpoints:     map[uint32]protocol.BlobReference{0: initial},
+		Deltas:          map[uint32]protocol.BlobReference{},
+		Payloads:        map[uint32][]RetainedUpdate{},
+	}
+}
+
+func (r *Run) listBlobs() []digest.Digest {
+	blobs := append(slices.Clone(r.Manifests), r.Specification, r.CoordinateMap)
+	for _, blob := range r.ArchivedManifests {
+		blobs = append(blobs, blob.Digest)
+	}
+	for _, reference := range r.ListDownloads() {
+		blobs = append(blobs, reference.Digest)
+	}
+	for _, payload := range r.ListPayloads(0) {
+		if len(payload.Stores) == 0 {
+			blobs = append(blobs, payload.Digest)
+		}
+	}
+	return blobs
+}
+
+// retainRound stores the updates of the newest version, and drops what the retention settings no longer keep.
+func (r *Run) retainRound(round *Round) {
+	version := r.GetVersion()
+	r.Retained.Payloads[version] = round.listRetainedUpdates()
+	r.Retained.ApplyRetention(version, r.Settings, false, r.Evaluation.StartVersion, r.Evaluation.getFallbackVersion())
+}
+
+// ApplyRetention drops what settings do not keep at version, except the pinned versions.
+func (r *Retained) ApplyRetention(version uint32, settings protocol.RunSettings, countsEmptyRounds bool, pinned ...uint32) {
+	// findBase returns the version that precedes the newest by count rounds.
+	findBase := func(count uint32) uint32 {
+		base := version
+		for ; count > 0 && base > 0; base-- {
+			if delta, isRetained := r.Deltas[base]; countsEmptyRounds || !isRetained || !delta.Digest.IsZero() {
+				count--
+			}
+		}
+		return base
+	}
+	payloadBase := findBase(settings.PayloadRetention)
+	maps.DeleteFunc(r.Payloads, func(number uint32, _ []RetainedUpdate) bool { return number <= payloadBase })
+	r.PruneVersions(findBase(settings.VersionRetention), pinned...)
+}
+
+// archiveRun drops everything that a finished run does not need to export its result, its last and its best version.
+func (r *Run) archiveRun() {
+	r.Evaluation.Result, r.IsArchived = new(r.GetResult()), true
+	r.closeVersions(r.GetVersion() + 1)
+	clear(r.Evaluation.Voters)
+	clear(r.Evaluation.Reports)
+	clear(r.Evaluation.SampleCounts)
+	clear(r.Retained.Payloads)
+	r.Retained.Previews, r.Retained.CompressedStart = nil, protocol.BlobReference{}
+	clear(r.Participants)
+	clear(r.TaskRecords)
+	r.Screening = Screening{}
+	r.Retained.PruneVersions(r.GetVersion(), r.Evaluation.getFallbackVersion(), r.Evaluation.Result.Version)
+}
+
+// FindCheckpoint returns the newest version up to limit that has a checkpoint.
+func (r *Retained) FindCheckpoint(limit uint32) (version uint32, found bool) {
+	for candidate := range r.Checkpoints {
+		if candidate <= limit && candidate >= version {
+			version, found = candidate, true
+		}
+	}
+	return version, found
+}
+
+// PruneVersions keeps what rebuilds every version from oldest on, and each pinned version.
+func (r *Retained) PruneVersions(oldest uint32, pinned ...uint32) {
+	base, _ := r.FindCheckpoint(oldest)
+	pinnedCheckpoints, pinnedDeltas := map[uint32]bool{}, map[uint32]bool{}
+	for _, version := range pinned {
+		checkpoint, _ := r.FindCheckpoint(version)
+		pinnedCheckpoints[checkpoint] = true
+		for delta := checkpoint + 1; delta <= version; delta++ {
+			pinnedDeltas[delta] = true
+		}
+	}
+	maps.DeleteFunc(r.Checkpoints, func(version uint32, _ protocol.BlobReference) bool {
+		return version < base && !pinnedCheckpoints[version]
+	})
+	maps.DeleteFunc(r.Deltas, func(version uint32, _ protocol.BlobReference) bool { return version <= base && !pinnedDeltas[version] })
+}
+
+// getChainSize returns the size of the deltas from version from to version to, if all of them are retained.
+func (r *Retained) getChainSize(from, to uint32) (size int64, isRetained bool) {
+	for version := to; version > from; version-- {
+		delta, found := r.Deltas[version]
+		if !found {
+			return 0, false
+		}
+		size += delta.Size
+	}
+	return size, true
+}
+
+// CheckPublished refuses a version that does not exist.
+func (r *Run) CheckPublished(version uint32) error {
+	if version > r.GetVersion() {
+		return protocol.NewRefusal(protocol.CodeNotFound, "version %d does not exist; the newest is %d", version, r.GetVersion())
+	}
+	return nil
+}
+
+// PlanDownload returns the cheaper of the delta chain from version *from and the newest usable checkpoint.
+func (r *Run) PlanDownload(version uint32, from *uint32) (protocol.DownloadPlan, error) {
+	if err := r.CheckPublished(version); err != nil {
+		return protocol.DownloadPlan{}, err
+	}
+	base, hasCheckpoint := r.Retained.FindCheckpoint(version)
+	size, hasChain := r.Retained.getChainSize(base, version)
+	plan, isUsable := protocol.DownloadPlan{BaseVersion: base, Checkpoint: r.Retained.Checkpoints[base]}, hasCheckpoint && hasChain
+	if from != nil && *from <= version {
+		if chainSize, isRetained := r.Retained.getChainSize(*from, version); isRetained && (!isUsable || chainSize <= plan.Checkpoint.Size+size) {
+			return protocol.DownloadPlan{BaseVersion: *from}, nil
+		}
+	}
+	if !isUsable {
+		return plan, protocol.NewRefusal(protocol.CodeGone, "version %d is older than version_retention (%d rounds)", version, r.Settings.VersionRetention)
+	}
+	return plan, nil
+}
+
+// GetLastCheckpoint returns the newest version that has a replicated checkpoint.
+func (r *Run) GetLastCheckpoint() uint32 {
+	version, _ := r.Retained.FindCheckpoint(r.GetVersion())
+	return version
+}
+
+// AddCheckpoint replicates a checkpoint, which lets older deltas be dropped.
+type AddCheckpoint struct {
+	Run        protocol.RunID         `json:"run"`
+	Version    uint32                 `json:"version"`
+	Checkpoint protocol.BlobReference `json:"checkpoint"`
+}
+
+func (c *AddCheckpoint) computeDecision(s *State, _ *Command) (decision, error) {
+	run, err := s.FindRun(c.Run)
+	if err != nil || run.IsArchived || c.Version <= run.GetLastCheckpoint() {
+		return decision{}, err
+	}
+	return newEffect(func(auditor) { run.Retained.Checkpoints[c.Version] = c.Checkpoint }), nil
+}
