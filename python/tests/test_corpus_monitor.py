@@ -13,7 +13,7 @@ from scan_arguments import create_arguments
 from sparsemerge.agent.send_barrier import SendBarrier
 from sparsemerge.commands.corpus_monitor import monitor_corpus
 from sparsemerge.commands.scan import open_corpus
-from sparsemerge.documents import identities, listing
+from sparsemerge.documents import selection
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import ContractWithdrawnError
 
@@ -179,8 +179,7 @@ def test_new_link_to_a_parent_withdraws_the_files_that_match_through_it(argument
 
 
 @pytest.mark.parametrize("is_link_new", [False, True])
-def test_files_of_an_excluded_linked_directory_are_compared_once(arguments, is_link_new, monkeypatch):
-    monkeypatch.setattr(listing, "TIMESTAMP_RESOLUTION_NANOSECONDS", 0)
+def test_files_of_an_excluded_linked_directory_are_compared_once(arguments, is_link_new):
     for directory in (archive := arguments.data.parent / "archive", arguments.data / "Litigation"):
         directory.mkdir()
     (archive / "claim.txt").write_text("claim")
@@ -192,9 +191,9 @@ def test_files_of_an_excluded_linked_directory_are_compared_once(arguments, is_l
         if is_link_new:
             link.symlink_to(archive)
         monitor.check_contracts()
-        with mock.patch.object(identities, "compute_identity", wraps=identities.compute_identity) as compute_mock:
+        with mock.patch.object(selection, "UnreadFile", wraps=selection.UnreadFile) as unread_file_mock:
             monitor.check_contracts()
-        assert str(archive / "claim.txt") not in [call.args[0] for call in compute_mock.call_args_list]
+        assert not unread_file_mock.called
         (archive / "used.txt").symlink_to(arguments.data / "lease.txt")
         with pytest.raises(ContractWithdrawnError):
             monitor.check_contracts()

@@ -20,9 +20,10 @@ from sparsemerge.commands.scan import PROBLEMS_FILE_NAME, list_exclusions, open_
 from sparsemerge.documents import storage
 from sparsemerge.documents.access_thread import AccessThread, record_access
 from sparsemerge.documents.corpus import Corpus, FileKeys
+from sparsemerge.documents.exclusion_store import get_text_revision
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.listing import list_roots, resolve_data_directories
-from sparsemerge.documents.selection import Selection, UnreadFile
+from sparsemerge.documents.selection import Selection, UnreadFile, may_have_excluded_text
 from sparsemerge.errors import ContractWithdrawnError
 from sparsemerge.privacy.withdrawal import record_contracts
 from sparsemerge.redaction.settings import load_redactor
@@ -36,6 +37,8 @@ PAUSE_FACTOR, MINIMUM_PAUSE_SECONDS = 3, 0.25
 MINIMUM_REMOTE_PAUSE_SECONDS = 5
 # A check that has blocked counts with at most this duration, so that a long outage causes no long pause.
 MAXIMUM_BLOCKED_CHECK_SECONDS = 20
+# A file whose reading for excluded text has failed is read again after this time.
+RETRY_INTERVAL_SECONDS = 60
 MISSING_FILE_DETAIL = "it was missing at the last scan; it is read again when it returns"
 
 Checker = tuple[AccessThread, Corpus]  # An SQLite connection belongs to the thread that has opened it.
@@ -129,9 +132,8 @@ class CorpusMonitor:
         self._checker, self._checker_mutex = checker, threading.Lock()
         self._exclusions = exclusions
         self._redaction_revision = redaction_revision
-        self._listed_directories = set[object]()
         # The covered files that the checks have found without fingerprints, and those that were not read since.
-        self._seen_files, self._unread_files = set[UnreadFile](), queue.SimpleQueue[UnreadFile]()
+        self._seen_files, self._unread_files = dict[UnreadFile, float](), queue.SimpleQueue[UnreadFile]()
         self._missing_paths = set[str]()
         self._barrier = barrier
         self.file_keys = self.used_file_keys = corpus.list_file_keys()
@@ -159,7 +161,7 @@ class CorpusMonitor:
             return True
         # A scan ends a check early, and replaces the thread.
         is_monitored = thread and not self._stop_request.is_set() and thread.is_alive()
-        return is_changed or not is_monitored or not self._unread_files.empty()
+        return is_changed or not is_monitored or not self._unread_files.empty() or self._has_new_texts()
 
     def check_contracts(self) -> None:
         """Checks every file and scans again after a change. Raises ContractWithdrawnError if a contract is gone."""
@@ -167,7 +169,9 @@ class CorpusMonitor:
             is_changed, _ = self._run_check(self._checker, barrier)
             # The thread does not read these, because it would block all updates beside a busy excluded directory.
             files = [self._unread_files.get() for _ in range(self._unread_files.qsize())]
-            if is_changed or (files and self._corpus.withhold_files(self._arguments.data, self._exclusions, files)):
+            if not is_changed and (files or self._has_new_texts()):
+                is_changed = self._corpus.withhold_files(self._arguments.data, self._exclusions, files)
+            if is_changed:
                 self._scan_again()
         self.resolve_change()
 
@@ -200,6 +204,10 @@ class CorpusMonitor:
             self._barrier.end_scan()
         self._thread = threading.Thread(target=self._wait_for_change, daemon=True)
         self._thread.start()
+
+    def _has_new_texts(self) -> bool:
+        """Another process can store the text of an excluded file before a check of this one finds that file."""
+        return get_text_revision(self._arguments.directory) != self._corpus.text_revision
 
     def _list_changed_files(self) -> list[int]:
         """Uses its own checker, because another thread may be using that of find_change."""
@@ -238,14 +246,14 @@ class CorpusMonitor:
         if not self._exclusions:
             return
         selection = Selection(self._arguments.data, self._exclusions, self._arguments.directory, is_review=True)
-        files, listed_directories = set[UnreadFile](), self._listed_directories.copy()
-        for file in selection.iterate_unread_files(listed_directories):
-            files.update([file] if file and file.covers and file not in self._seen_files else [])
+        files = set[UnreadFile]()
+        for file in selection.iterate_unread_files(may_have_excluded_text):
+            files.update([file] if file and self._seen_files.get(file, 0) <= time.monotonic() else [])
             yield False
         for file in files:
             self._unread_files.put(file)
-        self._seen_files, self._listed_directories = self._seen_files | files, listed_directories
-        if inodes := set(_iterate_inodes(bytes(file.path) for file in files if file.is_linked)):
+        self._seen_files = self._seen_files | dict.fromkeys(files, time.monotonic() + RETRY_INTERVAL_SECONDS)
+        if inodes := set(_iterate_inodes(bytes(file.path) for file in files if file.is_linked and file.covers)):
             yield from (inode in inodes for inode in _iterate_inodes(corpus.list_used_paths()))
 
     def _iterate_file_checks(self, corpus: Corpus) -> Iterator[bool]:

@@ -16,17 +16,17 @@ from typing import TypeVar
 
 import filelock
 
-from sparsemerge.documents.contracts import has_records
+from sparsemerge.documents.contracts import has_records, is_container
 from sparsemerge.documents.corpus import Corpus, FileKeys
 from sparsemerge.documents.exclusion_store import list_new_patterns, list_patterns, store_patterns
 from sparsemerge.documents.exclusions import SKIP_PREFIX
 from sparsemerge.documents.extraction import Problem
-from sparsemerge.documents.fingerprints import Fingerprints
+from sparsemerge.documents.fingerprints import Fingerprints, compute_group_key
 from sparsemerge.documents.listing import Roots, list_roots
 from sparsemerge.documents.quarantine import describe_quarantine
+from sparsemerge.documents.record_groups import RecordGroups
 from sparsemerge.documents.selection import Candidate, Selection
 from sparsemerge.documents.storage import format_location, parse_location
-from sparsemerge.documents.text_matcher import TextMatcher
 from sparsemerge.errors import NoDataError, SparsemergeError
 from sparsemerge.redaction.settings import add_redaction_arguments, list_redaction_lines
 from sparsemerge.run_directory import create_run_directory, is_member_directory
@@ -214,33 +214,56 @@ def iterate_candidates(
 ) -> Iterator[tuple[Path, Candidate | Problem]]:
     """Yields what no exclusion withholds, before quarantine, of each file that passes `select_path`, until `is_final`.
 
-    It writes nothing, so it reads all files twice if an excluded text is new.
+    It stores nothing, so an exclusion makes it read tables and containers twice, and a new text all files.
     """
     selection = Selection(arguments.data, list_exclusions(arguments), arguments.directory, is_review=True)
     selection.record_covered_files()
     selection.check_patterns()
 
     def read_candidates(
-        items: Iterable[Path | Problem], matcher: TextMatcher, is_final: Callable[[Path, Candidate], bool]
+        items: Iterable[Path | Problem], is_final: Callable[[Path, Candidate], bool]
     ) -> Iterator[tuple[Path, Candidate | Problem]]:
         for path, results in selection.read_candidates(items, lambda candidate: candidate):
             for item in _read_unless_output(path, results) if has_records(path) else results:
-                if isinstance(item, Candidate) and (detail := matcher.describe_overlap(item.fingerprints)):
+                if isinstance(item, Candidate) and (detail := describe_overlap(item)):
                     item = item.exclusion_problem or Problem(item.contract.identifier, "excluded", detail)
                 yield path, (item := item if isinstance(item, Problem) else item.exclusion_problem or item)
                 if isinstance(item, Candidate) and is_final(path, item):
                     break
 
-    def iterate_distinct_fingerprints(matcher: TextMatcher) -> Iterator[Fingerprints]:
+    def describe_overlap(item: Candidate) -> str | None:
+        if not (group := item.contract.group):
+            return matcher.describe_overlap(item.fingerprints)
+        if group_details is None:
+            groups.add_record(compute_group_key(group), item.fingerprints, is_used=not item.quarantine_problem)
+            return None
+        return group_details.get(compute_group_key(group)) or matcher.describe_overlap(item.fingerprints)
+
+    def iterate_distinct_contracts(items: Iterable[Path | Problem]) -> Iterator[Fingerprints]:
         digests = set[int]()
-        for _, item in read_candidates(selection.list_files(), matcher, lambda _, item: item.is_file_quarantined):
-            if not (isinstance(item, Problem) or item.quarantine_problem or item.fingerprints[0] in digests):
+        for _, item in read_candidates(
+            items, lambda path, item: item.is_file_quarantined and (not select_path(path) or is_final(path, item))
+        ):
+            if isinstance(item, Problem) or item.quarantine_problem or item.contract.group:
+                continue
+            if item.fingerprints[0] not in digests:
                 digests.add(int(item.fingerprints[0]))
                 yield item.fingerprints
+        yield from (item for item in groups.iterate_groups(is_used=True) if not matcher.describe_overlap(item))
 
-    selection.compare_new_texts(iterate_distinct_fingerprints(selection.create_matcher()))
+    matcher = selection.create_matcher()
+    group_details: dict[int, str | None] | None = None  # Until the first pass has collected the groups.
+    with contextlib.closing(RecordGroups()) as groups:
+        if selection.has_new_texts:
+            selection.compare_new_texts(iterate_distinct_contracts(selection.list_files()))
+        elif matcher.groups:
+            paths = (item for item in selection.list_files() if isinstance(item, Path))
+            paths = (path for path in paths if has_records(path) or is_container(path))
+            collections.deque(iterate_distinct_contracts(paths), maxlen=0)
+        matcher = selection.create_matcher()
+        group_details = {int(item[0]): matcher.describe_overlap(item) for item in groups.iterate_groups(is_used=False)}
     items = (item for item in selection.list_files() if isinstance(item, Problem) or select_path(item))
-    yield from read_candidates(items, selection.create_matcher(), is_final)
+    yield from read_candidates(items, is_final)
 
 
 def _print_contracts(arguments: argparse.Namespace) -> None:

@@ -15,8 +15,10 @@ from numpy.typing import NDArray
 from sparsemerge.documents import corpus_units, storage
 from sparsemerge.documents.access_thread import call_in_access_thread
 from sparsemerge.documents.corpus_database import CorpusDatabase
-from sparsemerge.documents.corpus_scan import CorpusScan, compute_key, get_signature
+from sparsemerge.documents.corpus_scan import CorpusScan, get_signature
 from sparsemerge.documents.evaluation_set import HELD_OUT_PERIOD
+from sparsemerge.documents.exclusion_store import get_text_revision
+from sparsemerge.documents.fingerprints import compute_key
 from sparsemerge.documents.listing import Roots, list_roots, resolve_data_directories
 from sparsemerge.documents.quarantine import load_approved_keys
 from sparsemerge.documents.selection import Selection, UnreadFile
@@ -52,6 +54,7 @@ class Corpus(CorpusDatabase):
     def __init__(self, database_path: Path) -> None:
         self.directory = find_member_directory(database_path.parent)
         self.data_directories: list[str] = []  # The real paths of the last scan's roots.
+        self.text_revision: tuple[int, ...] = ()  # The result of get_text_revision before the last update.
         with self._translate_errors():
             super().__init__(database_path)
 
@@ -62,6 +65,7 @@ class Corpus(CorpusDatabase):
         """
         storage.update_listings(list_roots(roots))
         self.data_directories = call_in_access_thread(lambda: resolve_data_directories(roots))
+        self.text_revision = get_text_revision(self.directory)
         (selection := Selection(roots, lines, self.directory)).record_covered_files()
         selection.check_patterns()
         with self._translate_errors():
@@ -69,12 +73,13 @@ class Corpus(CorpusDatabase):
         return self.compute_summary()
 
     def withhold_files(self, roots: Roots, lines: Sequence[str], files: Iterable[UnreadFile]) -> bool:
-        """Follows scan_files. Removes what overlaps the newly covered `files`, and returns whether there is any."""
+        """Follows scan_files. Removes what overlaps `files` or any stored text, and returns whether there is any."""
+        text_revision = get_text_revision(self.directory)
         (selection := Selection(roots, lines, self.directory)).record_covered_files(files)
         with self._translate_errors():
-            summary = self.compute_summary()
-            CorpusScan(self, selection).drop_files([])
-            return self.compute_summary() != summary
+            is_changed = CorpusScan(self, selection).withhold_texts()
+        self.text_revision = text_revision
+        return is_changed
 
     def drop_files(self, roots: Roots, lines: Sequence[str], file_ids: Iterable[int]) -> FileKeys:
         """Reports the files, which have changed since the last scan, as skipped. Returns their keys."""

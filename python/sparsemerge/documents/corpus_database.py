@@ -1,5 +1,6 @@
 """The SQLite file of a corpus."""
 
+import itertools
 import logging
 import os
 import sqlite3
@@ -8,12 +9,12 @@ from pathlib import Path
 from typing import Any
 
 from sparsemerge.documents.contracts import decode_record
-from sparsemerge.documents.fingerprints import Fingerprints, decode_fingerprints
+from sparsemerge.documents.fingerprints import Fingerprints, decode_fingerprints, join_fingerprints
 
 logger = logging.getLogger(__name__)
 
 # Increase it also when a reader's output changes: the files of a corpus of an earlier version are read again.
-FORMAT_VERSION = 9
+FORMAT_VERSION = 10
 # The capacity of a slot is a multiple of this, so that a passage of a similar length can reuse it.
 SLOT_ALIGNMENT_BYTES = 64
 # A row of `contracts` is one distinct text, and `copies` lists the files that hold it. `group_key` is the digest of its
@@ -76,6 +77,13 @@ CREATE VIEW passages AS SELECT samples.rowid AS rowid, contract, file, objective
     CAST(substr(content, 1, byte_count) AS TEXT) AS text
     FROM samples CROSS JOIN slots ON slots.id = slot LEFT JOIN copies USING (contract);
 """
+# A problem has a `group_key` if it withholds all records of that group. `read_count` is the number of results of a file
+# whose reading was interrupted, and otherwise NULL.
+VERSION_10_CHANGES = """
+ALTER TABLE problems ADD COLUMN group_key INTEGER;
+ALTER TABLE files ADD COLUMN read_count INTEGER;
+CREATE INDEX problems_by_group ON problems (group_key) WHERE group_key IS NOT NULL;
+"""
 # The journal of a withdrawal has the old text. Its deletion is the commit, and EXTRA makes that deletion durable.
 CONNECTION_SETTINGS = """
 PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON; PRAGMA journal_mode = DELETE; PRAGMA synchronous = EXTRA;
@@ -97,13 +105,13 @@ class CorpusDatabase(sqlite3.Connection):
             return
         if format_version:
             logger.info("rebuilding %s from the files, because its format version is %d", path, format_version)
-        script = VERSION_9_CHANGES if format_version < 9 else ""
+        script = VERSION_9_CHANGES * (format_version < 9) + VERSION_10_CHANGES
         if format_version < 6:
             query = "SELECT type, name FROM sqlite_master WHERE type IN ('table', 'view') ORDER BY rowid DESC"
             script = "".join(f"DROP {kind} {name};" for kind, name in self.execute(query)) + VERSION_6_SCHEMA + script
         with self:
             self.executescript(f"BEGIN; {script} UPDATE files SET signature = NULL")
-            if script:
+            if format_version < 9:
                 self._move_old_passages()
             self.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
 
@@ -142,6 +150,16 @@ class CorpusDatabase(sqlite3.Connection):
         query = "SELECT id, content FROM contracts NOT INDEXED CROSS JOIN fingerprints ON contract = id"
         rows = self.execute(f"{query} WHERE {condition}", parameters)
         return ((contract_id, decode_fingerprints(content)) for contract_id, content in rows)
+
+    def iterate_groups(self, condition: str = "TRUE") -> Iterator[tuple[int, Fingerprints]]:
+        """Yields the key and the joined fingerprints of each "contract" with a record that meets SQL `condition`."""
+        query = f"""SELECT group_key, content FROM contracts CROSS JOIN fingerprints ON contract = id
+            WHERE objective = ? AND group_key IN (
+                SELECT group_key FROM contracts NOT INDEXED WHERE group_key != digest AND {condition})
+            ORDER BY group_key, id"""
+        for objective in ("text", "completion", "chat"):
+            for group_key, rows in itertools.groupby(self.execute(query, [objective]), lambda row: row[0]):
+                yield group_key, join_fingerprints(group_key, [decode_fingerprints(content) for _, content in rows])
 
     def list_passage_records(self, contract_id: int) -> list[tuple[int, dict[str, Any]]]:
         """Returns the key and the record of each passage, in the order of the text."""

@@ -4,7 +4,7 @@ import collections
 import contextlib
 import dataclasses
 import functools
-import hashlib
+import itertools
 import os
 import stat
 import time
@@ -18,7 +18,7 @@ from sparsemerge.documents.containers import CONTAINER_REASONS
 from sparsemerge.documents.corpus_database import CorpusDatabase
 from sparsemerge.documents.corpus_units import CHECKSUM_SHIFT, assign_units, get_compared_text
 from sparsemerge.documents.extraction import Problem
-from sparsemerge.documents.fingerprints import compute_key_digest
+from sparsemerge.documents.fingerprints import compute_group_key, compute_key, compute_key_digest
 from sparsemerge.documents.selection import Candidate, Selection
 from sparsemerge.documents.similarity import compute_sketch
 from sparsemerge.documents.text_matcher import TextMatcher
@@ -63,12 +63,17 @@ class CorpusScan:
             self._database.execute("DELETE FROM files WHERE scan != ?", [scan])
 
     def drop_files(self, file_ids: Iterable[int]) -> None:
-        """Reports the files as skipped. Without any, it only applies the texts that `selection` has added."""
+        """Reports the files as skipped."""
         query = "SELECT path, scan FROM files WHERE id = ?"
         detail = "it changed during a scan, and is read at the next start"
         with self._update_contracts():
             for path, scan in [self._database.execute(query, [file_id]).fetchone() for file_id in file_ids]:
                 self._add_file(Path(os.fsdecode(path)), None, scan, [Problem(os.fsdecode(path), "skipped", detail)])
+
+    def withhold_texts(self) -> bool:
+        """Applies the texts that are new to the corpus. Returns whether it has removed a contract."""
+        with self._database:
+            return self._apply_excluded_texts()
 
     @contextlib.contextmanager
     def _update_contracts(self) -> Iterator[None]:
@@ -122,6 +127,7 @@ class CorpusScan:
                 row = self._database.execute(query, [path := os.fsencode(item)]).fetchone()
                 file_id, old_signature, contract_count, is_retried = row or [None] * 4
                 is_changed = old_signature != self._mark_named_file(item, signature)
+                is_changed |= item in self._selection.incomplete_files  # A field exclusion may match its earlier rows.
                 for key, is_given in self._database.execute(approvals_query, [file_id]):
                     is_changed |= (key in self._selection.approved_keys) != is_given
                 # A file with contracts may have been read by another command.
@@ -171,8 +177,9 @@ class CorpusScan:
         query = "UPDATE files SET contract_count = ?, signature = ?, has_records = ?, is_retried = ? WHERE id = ?"
         execute(query, [contract_count, signature, has_records, is_retried, file_id])
 
-    def _add_problem(self, file_id: int | None, problem: Problem) -> None:
-        self._database.execute("INSERT INTO problems VALUES (?, ?, ?)", [file_id, problem.kind, str(problem)])
+    def _add_problem(self, file_id: int | None, problem: Problem, group_key: int | None = None) -> None:
+        row = [file_id, problem.kind, str(problem), group_key]
+        self._database.execute("INSERT INTO problems VALUES (?, ?, ?, ?)", row)
 
     def _add_contract(self, indexed: _IndexedContract) -> int | None:
         execute, contract = self._database.execute, indexed.candidate.contract
@@ -180,7 +187,7 @@ class CorpusScan:
             "SELECT max(id) FROM contracts WHERE digest = ?", indexed.digest
         )
         if not contract_id:
-            group_key = compute_key(ascii(contract.group), "group") if contract.group else indexed.digest
+            group_key = compute_group_key(contract.group) if contract.group else indexed.digest
             query = "INSERT INTO contracts (digest, objective, length, group_key) VALUES (?, ?, ?, ?)"
             contract_id = execute(query, [indexed.digest, contract.objective, len(contract.text), group_key]).lastrowid
             for key, text in indexed.passages.items():
@@ -193,31 +200,53 @@ class CorpusScan:
         )
         return contract_id
 
-    def _apply_excluded_texts(self) -> None:
-        """Compares the new contracts with the known texts, and all contracts with the new ones."""
+    def _apply_excluded_texts(self) -> bool:
+        """Compares the new contracts with the known texts, and all contracts with the new ones.
+
+        Returns whether it has removed a contract.
+        """
         database, matcher = self._database, self._selection.create_matcher()
         is_applied = database.replace_setting("excluded_texts", matcher.revision) == matcher.revision
-        self._withhold_contracts(matcher, "is_held_out IS NULL" if is_applied else "TRUE")
-        matcher = self._selection.compare_new_texts(fingerprints for _, fingerprints in database.iterate_fingerprints())
-        self._withhold_contracts(matcher, "TRUE")
+        is_changed = self._withhold_contracts(matcher, "is_held_out IS NULL" if is_applied else "TRUE")
+        contracts = itertools.chain(database.iterate_fingerprints("group_key = digest"), database.iterate_groups())
+        matcher = self._selection.compare_new_texts(fingerprints for _, fingerprints in contracts)
+        is_changed |= self._withhold_contracts(matcher, "TRUE")
         database.replace_setting("excluded_texts", self._selection.create_matcher().revision)
+        return is_changed
 
-    def _withhold_contracts(self, matcher: TextMatcher, condition: str) -> None:
+    def _find_overlaps(self, matcher: TextMatcher, condition: str) -> Iterator[tuple[int, str, int | None]]:
+        """Yields the id of each row of `contracts` to withhold, the reason, and the key of a group withheld as a whole.
+
+        A single record that overlaps does not withhold its group, because unrelated contracts share headings.
+        """
+        database = self._database
+        query = "SELECT id FROM contracts WHERE objective IN ('text', 'completion', 'chat') AND group_key = ?"
+        for group_key, fingerprints in database.iterate_groups(condition):
+            detail = matcher.describe_overlap(fingerprints)
+            if not detail and database.query_number("SELECT count(*) FROM problems WHERE group_key = ?", group_key):
+                detail = 'its "contract" is withheld in another file'
+            for (contract_id,) in database.execute(query, [group_key]).fetchall() if detail else ():
+                yield contract_id, detail or "", group_key
+        for contract_id, fingerprints in database.iterate_fingerprints(condition):
+            if detail := matcher.describe_overlap(fingerprints):
+                yield contract_id, detail, None
+
+    def _withhold_contracts(self, matcher: TextMatcher, condition: str) -> bool:
         """Replaces each copy of an overlapping contract that meets the SQL `condition` by a problem of its file."""
         database, file_ids = self._database, set[tuple[int]]()
         query = "SELECT file, path, contract_count FROM copies JOIN files ON id = file WHERE contract = ?"
-        for contract_id, fingerprints in database.iterate_fingerprints(condition) if matcher.groups else ():
-            if detail := matcher.describe_overlap(fingerprints):
-                for file_id, path, contract_count in database.execute(query, [contract_id]).fetchall():
-                    scope = f"only one of its {contract_count} contracts, because " * (contract_count > 1)
-                    self._add_problem(file_id, Problem(os.fsdecode(path), "excluded", scope + detail))
-                    file_ids.add((file_id,))
-                database.execute("DELETE FROM copies WHERE contract = ?", [contract_id])
+        for contract_id, detail, group_key in self._find_overlaps(matcher, condition) if matcher.groups else ():
+            for file_id, path, contract_count in database.execute(query, [contract_id]).fetchall():
+                scope = f"only one of its {contract_count} contracts, because " * (contract_count > 1)
+                self._add_problem(file_id, Problem(os.fsdecode(path), "excluded", scope + detail), group_key)
+                file_ids.add((file_id,))
+            database.execute("DELETE FROM copies WHERE contract = ?", [contract_id])
         count = "(SELECT count(*) FROM copies WHERE file = ?1)"
         database.executemany(f"UPDATE files SET contract_count = {count} WHERE id = ?1", file_ids)
         database.executemany(f"DELETE FROM dependencies WHERE file = ?1 AND NOT {count}", file_ids)
         if file_ids:
             self._delete_unused_contracts()
+        return bool(file_ids)
 
 
 def _index_contract(candidate: Candidate) -> _IndexedContract:
@@ -243,9 +272,3 @@ def get_signature(path: bytes, resolve_directory: Callable[[bytes], bytes] = os.
     except OSError:
         return ""  # read_file reports the cause.
     return f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns} {zlib.crc32(location)}"
-
-
-def compute_key(text: str, kind: str) -> int:
-    """Returns a digest of 63 bits."""
-    content = text if kind == "text" else f"{kind}\0{text}"
-    return int.from_bytes(hashlib.sha256(content.encode()).digest()[:8]) >> 1

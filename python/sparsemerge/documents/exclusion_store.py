@@ -17,6 +17,8 @@ import numpy
 
 from sparsemerge.documents.exclusions import Exclusion
 from sparsemerge.documents.fingerprints import KEY_FILE_NAME, Fingerprints, compute_key_digest, decode_fingerprints
+from sparsemerge.documents.identities import compute_hash
+from sparsemerge.documents.readings import Readings, ReadingSettings
 from sparsemerge.durable import replace_file
 from sparsemerge.errors import SparsemergeError
 
@@ -26,10 +28,10 @@ DATABASE_FILE_NAME = "covered-files.sqlite"
 MARKER_FILE_NAME = "covered-files.created"
 # Only a line with the first prefix ends an exclusion, because a deleted line looks like a restored file.
 LIFTED_PREFIX, CONFIRMED_PREFIX = "lifted:", "confirmed:"
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 # `lift_count` counts the lines that lifted the pattern before it was added again. `is_lifted` is set from a lift until
 # then. The other columns are those of Exclusion and ExcludedText.
-SCHEMA_STATEMENTS = (
+VERSION_3_STATEMENTS = (
     """CREATE TABLE patterns (
         pattern BLOB PRIMARY KEY, lift_count INTEGER DEFAULT 0, is_lifted INTEGER DEFAULT 0, roots TEXT DEFAULT '[]',
         forms TEXT DEFAULT '[]', identities BLOB DEFAULT x'', directories TEXT DEFAULT '[]',
@@ -37,6 +39,11 @@ SCHEMA_STATEMENTS = (
     """CREATE TABLE texts (
         generation INTEGER, digest INTEGER, location BLOB, group_key INTEGER, is_compared INTEGER, fingerprints BLOB,
         UNIQUE (generation, digest))""",
+)
+# `content` has the two lists of a ReadingSettings as JSON.
+VERSION_4_STATEMENTS = (
+    "CREATE TABLE readings (version INTEGER PRIMARY KEY, settings INTEGER)",
+    "CREATE TABLE reading_settings (id INTEGER PRIMARY KEY, digest INTEGER UNIQUE, content TEXT)",
     f"PRAGMA user_version = {FORMAT_VERSION}",
 )
 LOCK_TIMEOUT_SECONDS = 60
@@ -47,6 +54,7 @@ REMEDY = f"restore it, or replace {DATABASE_FILE_NAME} with an empty file and re
 class ExcludedText:
     """A document or record at `location`. Records with one `group_key` are one contract.
 
+    For each "contract" value, there is also a text whose only fingerprint is the value's compute_group_key.
     Once it `is_compared` with the other contracts, its `fingerprints` lack those of common text.
     """
 
@@ -122,8 +130,22 @@ def load_texts(directory: Path, exclusions: Sequence[Exclusion], key: bytes) -> 
                 )
 
 
+def get_text_revision(directory: Path) -> tuple[int, ...]:
+    """Changes when any process stores a text."""
+    with _open_database(directory, is_writable=False) as database:
+        return tuple(database.execute("SELECT count(*), coalesce(max(rowid), 0) FROM texts").fetchone())
+
+
+def load_readings(directory: Path) -> Readings:
+    """Call it before load_texts, whose result then has the texts of all these readings."""
+    with _open_database(directory, is_writable=False) as database:
+        rows = database.execute("SELECT id, content FROM reading_settings")
+        settings = {row_id: ReadingSettings(*map(frozenset, json.loads(content))) for row_id, content in rows}
+        return {version: settings[row_id] for version, row_id in database.execute("SELECT * FROM readings")}
+
+
 def save_exclusions(
-    directory: Path, exclusions: Sequence[Exclusion], texts: Sequence[ExcludedText], key: bytes
+    directory: Path, exclusions: Sequence[Exclusion], texts: Sequence[ExcludedText], readings: Readings, key: bytes
 ) -> None:
     """Adds to what is stored about those of `exclusions` that are in the text file, in one durable transaction."""
     if not _parse_lines(directory)[0]:
@@ -147,6 +169,18 @@ def save_exclusions(
                 row = [generations[text.exclusion], int(text.fingerprints[0]), os.fsencode(text.location)]
                 row += [text.group_key, text.is_compared, text.fingerprints.tobytes()]
                 database.execute("REPLACE INTO texts VALUES (?, ?, ?, ?, ?, ?)", row)
+        if readings:
+            _insert_readings(database, readings)
+
+
+def _insert_readings(database: sqlite3.Connection, readings: Readings) -> None:
+    ids = {}
+    for settings in set(readings.values()):
+        digest = compute_hash(content := json.dumps(list(map(sorted, settings))))
+        database.execute("INSERT OR IGNORE INTO reading_settings VALUES (NULL, ?, ?)", [digest, content])
+        (ids[settings],) = database.execute("SELECT id FROM reading_settings WHERE digest = ?", [digest]).fetchone()
+    database.executemany("REPLACE INTO readings VALUES (?, ?)", ((key, ids[item]) for key, item in readings.items()))
+    database.execute("DELETE FROM reading_settings WHERE id NOT IN (SELECT settings FROM readings)")
 
 
 def _select_exclusion(database: sqlite3.Connection, pattern: str) -> Exclusion | None:
@@ -243,10 +277,11 @@ def _migrate_database(database: sqlite3.Connection, directory: Path) -> None:
         raise sqlite3.DatabaseError(f"its format version is {format_version}, expected at most {FORMAT_VERSION}")
     if format_version == FORMAT_VERSION:
         return
-    for statement in SCHEMA_STATEMENTS:
+    for statement in (*(VERSION_3_STATEMENTS if format_version < 3 else ()), *VERSION_4_STATEMENTS):
         database.execute(statement)
     if not format_version:
         _insert_lines(database, directory)
+    if format_version in (0, 3):
         return
     columns = "pattern, lift_count, is_lifted, roots, forms"
     query = f"INSERT INTO patterns ({columns}, identities, migration_time) VALUES (?, ?, ?, ?, ?, ?, {time.time_ns()})"

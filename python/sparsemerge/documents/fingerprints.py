@@ -2,6 +2,7 @@
 
 import hashlib
 import secrets
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -50,6 +51,23 @@ def compute_fingerprints(record: dict[str, Any], key: bytes) -> Fingerprints:
         (message_hash := keyed_hash.copy()).update(message)
         digests.append(message_hash.digest())
     return decode_fingerprints(b"".join(digests))
+
+
+def compute_key(text: str, kind: str) -> int:
+    """Returns a digest of 63 bits, which depends on no secret."""
+    content = text if kind == "text" else f"{kind}\0{text}"
+    return int.from_bytes(hashlib.sha256(content.encode()).digest()[:8]) >> 1
+
+
+def compute_group_key(group: str) -> int:
+    """Identifies the records that have `group` as their "contract" field."""
+    return compute_key(ascii(group), "group")
+
+
+def join_fingerprints(group_key: int, records: Sequence[Fingerprints]) -> Fingerprints:
+    """Returns those of the contract that consists of `records`. `group_key` takes the place of the digest."""
+    sample = numpy.concatenate([numpy.empty(0, FINGERPRINT_TYPE), *(record[1:] for record in records)])
+    return numpy.append(group_key, sample[numpy.sort(numpy.unique(sample, return_index=True)[1])])
 
 
 def decode_fingerprints(content: bytes) -> Fingerprints:

@@ -28,10 +28,10 @@ def compute_path_identity(real_path: str) -> int:
     return compute_hash("path", real_path)
 
 
-def compute_version(path: str, status: os.stat_result, purpose: str) -> int:
-    """Records that this version of a file was read for `purpose`, in the format that the suffix of `path` gives."""
+def compute_version(path: str, status: os.stat_result, *settings: object) -> int:
+    """Identifies this version of a file, in the format that the suffix of `path` gives, together with `settings`."""
     suffix = path.rpartition("/")[2].partition(".")[2]
-    return compute_hash(purpose, suffix, status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
+    return compute_hash(settings, suffix, status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
 
 
 def list_legacy_identities(real_root: str, path: str, status: os.stat_result, migration_time: int) -> list[int]:

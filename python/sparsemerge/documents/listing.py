@@ -5,8 +5,7 @@ import errno
 import os
 import posixpath
 import re
-import time
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from pathlib import Path
 
 from sparsemerge.documents import identities, storage
@@ -38,8 +37,6 @@ METADATA_DIRECTORY = compile_patterns(
     ["__macosx", ".appledouble", "@eadir", ".spotlight-v100", ".fseventsd", ".temporaryitems"]
 )
 MAXIMUM_LINK_COUNT = 40  # As in Linux.
-# A directory that has changed this recently can change again without a new change time.
-TIMESTAMP_RESOLUTION_NANOSECONDS = 2 * 10**9
 
 Roots = Path | Sequence[Path]
 
@@ -67,6 +64,10 @@ class Entry:
     is_retained: bool = False
 
 
+# Takes a walker, a directory, and the name of one of its entries, with whether that is a regular file.
+EntryFilter = Callable[["Walker", Entry, str, bool], bool]
+
+
 def list_roots(roots: Roots) -> Sequence[Path]:
     """Returns the paths of --data."""
     return [roots] if isinstance(roots, Path) else roots
@@ -86,10 +87,10 @@ def list_files(roots: Roots) -> Iterator[Path | Problem]:
     return select_files([Walker(root, [], None) for root in list_roots(roots)])
 
 
-def select_files(walkers: Sequence["Walker"]) -> Iterator[Path | Problem]:
+def select_files(walkers: Sequence["Walker"], filter_entry: EntryFilter | None = None) -> Iterator[Path | Problem]:
     """Is list_files with a Problem for all that the exclusions of `walkers` cover."""
     visited = set[object]()
-    for entry in (entry for walker in walkers for entry in walker.walk_entries(False, visited)):
+    for entry in (entry for walker in walkers for entry in walker.walk_entries(False, visited, filter_entry)):
         if entry.covers:
             detail = "it matches {}" if entry.matches & entry.covers else "{} covers it by another path"
             exclusion = min(map(str, entry.matches & entry.covers or entry.covers))
@@ -128,11 +129,11 @@ class Walker:
         self._migrated_exclusions = [exclusion for exclusion in exclusions if exclusion.migration_time]
 
     def walk_entries(
-        self, visits_all_routes: bool, visited: set[object], listed_directories: set[object] | None = None
+        self, visits_all_routes: bool, visited: set[object], filter_entry: EntryFilter | None = None
     ) -> Iterator[Entry]:
         """With `visits_all_routes`, enters covered directories, and a directory again where other entries may match.
 
-        With `listed_directories`, omits each regular file unless its path is covered and its directory has changed.
+        It does not access the entries of a directory that `filter_entry` rejects.
         """
         root = Entry(self._reported_root, self.real_root, self.real_root, is_directory=True)
         self._match_entry(root, self._root_steps, uses_current_root=False)
@@ -156,17 +157,16 @@ class Walker:
             visited.add(key)
             record_access(directory.real_path)
             try:
-                children = sorted(storage.list_directory(directory.real_path))
+                children = list(storage.list_directory(directory.real_path))
             except OSError as error:
                 yield dataclasses.replace(directory, problem=describe_access_error(str(directory.path), error))
                 continue
-            if listed_directories is not None:
-                is_changed = _add_directory(directory, listed_directories)
+            if filter_entry:
+                record_access(None)
                 children = [
-                    (is_directory, name, is_link)
-                    for is_directory, name, is_link in children
-                    if is_directory or is_link or (is_changed and self._may_cover_file(directory, name))
+                    item for item in children if filter_entry(self, directory, item[1], not (item[0] or item[2]))
                 ]
+            children.sort()
             subdirectories = []
             for entry in self._list_children(directory, children, () if visits_all_routes else visited):
                 yield entry
@@ -175,7 +175,8 @@ class Walker:
             pending += reversed(subdirectories)
         record_access(None)
 
-    def _may_cover_file(self, parent: Entry, name: str) -> bool:
+    def may_cover_file(self, parent: Entry, name: str) -> bool:
+        """Reports whether an exclusion covers the path of the file `name` in `parent`."""
         paths = {parent.route, parent.real_path, parent.earlier_path} - {""}
         return bool(parent.covers) or any(self.matcher.match_path(posixpath.join(path, name)) for path in paths)
 
@@ -237,16 +238,6 @@ class Walker:
             entry.covers.update(item for item in self.matcher.match_path(entry.earlier_path, False) if not item.is_skip)
         for item in self._migrated_exclusions:
             entry.covers.update([item] if identities.match_legacy_remainder(item, parent.identity, name) else [])
-
-
-def _add_directory(directory: Entry, listed_directories: set[object]) -> bool:
-    """Returns whether the directory is new to `listed_directories`, or has changed."""
-    change_time = directory.status.st_ctime_ns if directory.status else 0
-    version = directory.route, directory.identity, change_time, frozenset(map(str, directory.covers))
-    is_new = version not in listed_directories
-    if change_time < time.time_ns() - TIMESTAMP_RESOLUTION_NANOSECONDS:
-        listed_directories.add(version)
-    return is_new
 
 
 def _get_skip_reason(path: str) -> str | None:

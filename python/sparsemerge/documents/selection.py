@@ -19,11 +19,18 @@ from sparsemerge.documents.contracts import RECORD_SUFFIXES, Contract, has_recor
 from sparsemerge.documents.exclusion_store import EXCLUSIONS_FILE_NAME, LIFTED_PREFIX, ExcludedText
 from sparsemerge.documents.exclusions import Exclusion
 from sparsemerge.documents.extraction import Fields, Problem
-from sparsemerge.documents.fingerprints import Fingerprints, compute_fingerprints, load_key
-from sparsemerge.documents.listing import Entry, Roots, Walker, list_roots, select_files
+from sparsemerge.documents.fingerprints import (
+    Fingerprints,
+    compute_fingerprints,
+    compute_group_key,
+    join_fingerprints,
+    load_key,
+)
+from sparsemerge.documents.listing import Entry, EntryFilter, Roots, Walker, list_roots, select_files
 from sparsemerge.documents.moved_directories import MoveDetector
 from sparsemerge.documents.parallel_reading import Files, read_files
 from sparsemerge.documents.quarantine import check_quarantine, load_approved_keys
+from sparsemerge.documents.readings import READER_VERSION, Readings, ReadingSettings, create_settings
 from sparsemerge.documents.sources import Source
 from sparsemerge.documents.text_matcher import TextMatcher
 from sparsemerge.errors import SparsemergeError
@@ -79,6 +86,8 @@ class Selection:
         self.redactor, self.approved_keys = load_redactor(lines), load_approved_keys(directory)
         self._matched = set[Exclusion]()
         self._unread_problems: list[Problem] = []  # Of covered files and directories.
+        # The files that record_covered_files could not read completely, so that any of their records may match.
+        self.incomplete_files = set[Path]()
 
     @functools.cached_property
     def _walkers(self) -> list[Walker]:
@@ -89,7 +98,12 @@ class Selection:
         return call_in_access_thread(lambda: list(walkers))
 
     @functools.cached_property
+    def _readings(self) -> Readings:
+        return exclusion_store.load_readings(self._directory)
+
+    @functools.cached_property
     def _texts(self) -> dict[tuple[Exclusion, int], ExcludedText]:
+        _ = self._readings  # Another process can add a reading with its texts at any time.
         texts = exclusion_store.load_texts(self._directory, self.exclusions, self.key)
         return {(text.exclusion, int(text.fingerprints[0])): text for text in texts}
 
@@ -99,27 +113,35 @@ class Selection:
         return {walker.named_file for walker in self._walkers if walker.named_file}
 
     def iterate_unread_files(
-        self, listed_directories: set[object] | None = None, detector: MoveDetector | None = None
+        self, filter_entry: EntryFilter | None = None, detector: MoveDetector | None = None
     ) -> Iterator[UnreadFile | None]:
-        """Adds the paths and identities that the exclusions cover to them. None for other entries lets a caller stop.
-
-        Walker.walk_entries describes `listed_directories`.
-        """
-        visited = set[object]()
+        """Adds the paths and identities that the exclusions cover to them. A None lets a caller stop."""
+        visited, get_settings = set[object](), functools.cache(self._create_settings)
+        includes = functools.cache(ReadingSettings.includes)
         for walker in self._walkers if self.exclusions else ():
-            for entry in walker.walk_entries(True, visited, listed_directories):
+            for entry in walker.walk_entries(True, visited, filter_entry):
                 self._record_entry(walker, entry)
                 if detector:
                     detector.record_entry(entry)
                 yield None
-                if entry.status and not (entry.is_directory or entry.problem):
-                    purpose = "text" if entry.covers else "records"
-                    exclusions = entry.covers or (self.exclusions if _has_fields(entry.path) else ())
-                    for path in dict.fromkeys([entry.route, entry.real_path] if entry.covers else [entry.route]):
-                        version = exclusions and identities.compute_version(path, entry.status, purpose)
-                        if version and any(version not in exclusion.identities for exclusion in exclusions):
-                            covers = frozenset(exclusion.pattern for exclusion in entry.covers)
-                            yield UnreadFile(Path(path), version, covers, entry.route != entry.real_path)
+                if not entry.status or entry.is_directory or entry.problem:
+                    continue
+                covers = frozenset(exclusion.pattern for exclusion in entry.covers)
+                for name in dict.fromkeys([entry.route, entry.real_path] if covers else [entry.route]):
+                    if not (_has_fields(path := Path(name)) or covers):
+                        continue
+                    # Patterns match the members of a container by its real path.
+                    location = is_container(path) and entry.real_path
+                    version = identities.compute_version(name, entry.status, READER_VERSION, sorted(covers), location)
+                    settings = get_settings(covers, has_records(path), is_container(path))
+                    if not (version in self._readings and includes(self._readings[version], settings)):
+                        yield UnreadFile(path, version, covers, entry.route != entry.real_path)
+
+    def _create_settings(self, covers: frozenset[str], is_table: bool, has_members: bool) -> ReadingSettings:
+        """Returns those on which the excluded texts of a file depend."""
+        skips = [item for item in self.exclusions if item.is_skip and has_members]
+        exclusions = (item for item in self.exclusions if is_table or has_members or item.pattern in covers)
+        return create_settings((item for item in exclusions if not item.is_skip), skips)
 
     def record_covered_files(self, files: Iterable[UnreadFile] | None = None) -> None:
         """Stores the fingerprints of `files`, by default of all of iterate_unread_files. It resumes if interrupted.
@@ -139,47 +161,78 @@ class Selection:
 
     def _list_unread_files(self) -> list[UnreadFile]:
         """Walks again after it has found a moved directory."""
-        detector, has_moves = MoveDetector(self.exclusions, self._texts.values()), False
+        detector = MoveDetector(self.exclusions, self._texts.values())
         files = call_in_access_thread(lambda: list(filter(None, self.iterate_unread_files(None, detector))))
-        candidates = call_in_access_thread(detector.list_candidates)
-        results = self.read_candidates((entry.path for entry, _ in candidates), lambda candidate: candidate)
-        for (entry, texts), (_, items) in zip(candidates, results, strict=True):
-            matcher = TextMatcher(texts)
+        candidates, create_matcher = detector.list_candidates(), functools.cache(detector.create_matcher)
+        results = self.read_candidates((entry.path for entry in candidates), lambda candidate: candidate)
+        for entry, (_, items) in zip(candidates, results, strict=True):
+            matcher = create_matcher(entry.path.name)
             for item in items:
                 for index in matcher.index.find_overlaps(item.fingerprints) if isinstance(item, Candidate) else ():
-                    detector.record_move(entry, matcher.groups[index][0])
-                    has_moves = True
-        detector.record_directories()
+                    detector.record_copy(entry, matcher.groups[index][0])
+        has_moves = call_in_access_thread(detector.record_moves)
         if has_moves:
             del self._walkers, self._unread_problems[:]
         return self._list_unread_files() if has_moves else files
 
     def _store_texts(self, files: Iterable[UnreadFile]) -> None:
-        files = list({(file.version, file.covers): file for file in files}.values())
-        known_texts, new_texts = self._texts, list[ExcludedText]()
-        self._save_exclusions(new_texts)
+        files = list({file.version: file for file in files}.values())
+        new_texts, readings, repeated_files = list[ExcludedText](), Readings(), list[UnreadFile]()
+        self._save_exclusions([], {})  # It assigns the generations.
+        get_settings = functools.cache(self._create_settings)
         filter_member = functools.partial(self._filter_covered_member, {file.path for file in files if file.covers})
         results = read_files((file.path for file in files), lambda contract: contract, filter_member)
         save_time = time.monotonic()
         for file, (path, items) in zip(files, _report_progress(results, "excluded files", len(files)), strict=True):
             covers, is_complete = {item for item in self.exclusions if item.pattern in file.covers}, True
+            group_sizes = dict[str, int]()  # The number of exclusions that each "contract" had at its first record.
             for item in items:
                 exclusions = covers | {match for match in self._match_fields(item.fields) if not match.is_skip}
                 if isinstance(item, Problem):
                     is_complete &= not item.is_retried(path)
                     self._unread_problems += [item] if exclusions and item.kind in KINDS_WITHOUT_TEXT else []
-                elif exclusions:
-                    fingerprints = compute_fingerprints(item.training_record, self.key)
-                    group_key = identities.compute_hash(item.group) if item.group else int(fingerprints[0])
-                    for exclusion in exclusions:
-                        if (text_key := (exclusion, int(fingerprints[0]))) not in known_texts:
-                            known_texts[text_key] = ExcludedText(exclusion, str(path), group_key, False, fingerprints)
-                            new_texts.append(known_texts[text_key])
-            for exclusion in covers or self.exclusions if is_complete else ():
-                exclusion.identities.add(file.version)
+                    continue
+                if item.group:
+                    exclusions |= self._group_exclusions.get(compute_group_key(item.group), set())
+                    group_sizes.setdefault(item.group, len(exclusions))
+                new_texts += self._add_texts(item, str(path), exclusions) if exclusions else []
+            if any(
+                len(self._group_exclusions.get(compute_group_key(key), ())) > size for key, size in group_sizes.items()
+            ):
+                repeated_files.append(file)  # A later record has excluded the earlier ones of its contract.
+            elif is_complete:
+                readings[file.version] = get_settings(file.covers, has_records(path), is_container(path))
+            else:
+                self.incomplete_files.add(path)
             if time.monotonic() - save_time > SAVE_INTERVAL_SECONDS or file is files[-1]:
-                self._save_exclusions(new_texts)
-                save_time, new_texts = time.monotonic(), []
+                self._save_exclusions(new_texts, readings)
+                save_time, new_texts, readings = time.monotonic(), [], {}
+        if repeated_files:
+            self._store_texts(repeated_files)
+
+    @functools.cached_property
+    def _group_exclusions(self) -> dict[int, set[Exclusion]]:
+        """By compute_group_key. The other keys are digests of texts without a sample."""
+        exclusions = dict[int, set[Exclusion]]()
+        for (exclusion, key), text in self._texts.items():
+            if len(text.fingerprints) == 1:
+                exclusions.setdefault(key, set()).add(exclusion)
+        return exclusions
+
+    def _add_texts(self, contract: Contract, location: str, exclusions: set[Exclusion]) -> list[ExcludedText]:
+        """Returns those that are new."""
+        records = [compute_fingerprints(contract.training_record, self.key)]
+        group_key = identities.compute_hash(contract.group) if contract.group else int(records[0][0])
+        if contract.group:
+            records.append(join_fingerprints(key := compute_group_key(contract.group), []))
+            self._group_exclusions.setdefault(key, set()).update(exclusions)
+        texts = {
+            (exclusion, int(record[0])): ExcludedText(exclusion, location, group_key, False, record)
+            for exclusion, record in itertools.product(exclusions, records)
+            if (exclusion, int(record[0])) not in self._texts
+        }
+        self._texts.update(texts)
+        return list(texts.values())
 
     def check_patterns(self) -> None:
         """Follows record_covered_files. Raises SparsemergeError if a pattern has never matched."""
@@ -232,6 +285,11 @@ class Selection:
 
         return read_files(items, create_candidate, self._filter_member)
 
+    @property
+    def has_new_texts(self) -> bool:
+        """Whether compare_new_texts needs the contracts."""
+        return not all(text.is_compared for text in self._texts.values())
+
     def create_matcher(self) -> TextMatcher:
         """Has the texts that compare_new_texts has ever returned."""
         return TextMatcher(text for text in self._texts.values() if text.is_compared)
@@ -247,7 +305,7 @@ class Selection:
             logger.warning(message, len(paths), paths[0])
         texts = [dataclasses.replace(text, is_compared=True, fingerprints=record) for text, record in pairs]
         self._texts.update({(text.exclusion, int(text.fingerprints[0])): text for text in texts})
-        self._save_exclusions(texts)
+        self._save_exclusions(texts, {})
         return TextMatcher(texts)
 
     def _filter_member(self, member: Source) -> Problem | None:
@@ -292,13 +350,18 @@ class Selection:
                     exclusion.directories.setdefault(directory.identity, directory.route)
                     directory = directory.parent
 
-    def _save_exclusions(self, texts: Sequence[ExcludedText]) -> None:
+    def _save_exclusions(self, texts: Sequence[ExcludedText], readings: Readings) -> None:
         if self.exclusions and not self._is_review:
-            exclusion_store.save_exclusions(self._directory, self.exclusions, texts, self.key)
+            exclusion_store.save_exclusions(self._directory, self.exclusions, texts, readings, self.key)
 
     def _describe_unmatched(self, exclusions: Iterable[Exclusion]) -> str:
         patterns, roots = ", ".join(sorted(map(str, exclusions))), ", ".join(map(storage.format_location, self._roots))
         return f"{patterns} matches nothing below {roots} (only * and ? are wildcards); mount the share, or correct it"
+
+
+def may_have_excluded_text(walker: Walker, directory: Entry, name: str, is_regular_file: bool) -> bool:
+    """Is an EntryFilter that rejects the documents whose paths no exclusion covers."""
+    return not is_regular_file or _has_fields(Path(name)) or walker.may_cover_file(directory, name)
 
 
 def _has_fields(path: Path) -> bool:

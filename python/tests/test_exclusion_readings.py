@@ -1,0 +1,282 @@
+"""No reading by another process, under other settings or with an error lets a trainer miss an excluded text."""
+
+import contextlib
+import errno
+import json
+import random
+import shutil
+import sqlite3
+from email.message import EmailMessage
+from pathlib import Path
+
+import pytest
+from document_files import create_archive
+from scan_arguments import create_arguments
+from test_corpus import generate_text, list_texts
+from test_excluded_text import (
+    FORM,
+    PROBLEMS_PATH,
+    SECRET,
+    generate_secret,
+    move_by_copying,
+    print_texts,
+    write_records,
+    write_text,
+)
+from test_exclusions import EXCLUSIONS_PATH, PUBLIC, enter_directory, scan_texts, write_files
+
+from sparsemerge.agent.send_barrier import SendBarrier
+from sparsemerge.commands.corpus_monitor import monitor_corpus
+from sparsemerge.commands.scan import store_exclusions
+from sparsemerge.documents import storage
+from sparsemerge.errors import ContractWithdrawnError, SparsemergeError
+from sparsemerge.run_directory import get_run_directory
+
+__all__ = ["enter_directory"]
+
+DATABASE_PATH = Path("member/covered-files.sqlite")
+
+
+@pytest.fixture
+def failing_names(monkeypatch):
+    """The names of the files whose opening fails, although their status is unchanged."""
+
+    def open_unless_failing(path):
+        if path.name in names:
+            raise OSError(errno.EIO, "Input/output error")
+        return open_file(path)
+
+    names, open_file = set(), storage.open_file
+    monkeypatch.setattr(storage, "open_file", open_unless_failing)
+    return names
+
+
+@contextlib.contextmanager
+def start_monitor(*patterns, experiment=""):
+    """Its thread is stopped, so only the test's calls check the files."""
+    arguments = create_arguments(exclude=list(patterns), experiment=experiment)
+    (directory := get_run_directory(arguments.directory, experiment)).mkdir(parents=True, exist_ok=True)
+    with monitor_corpus(arguments, SendBarrier(directory), None) as monitor:
+        yield monitor
+
+
+def write_email(path, sender, attachment):
+    message = EmailMessage()
+    message["From"] = sender
+    message.set_content(f"See {Path(path).stem}")
+    message.add_attachment(attachment, filename="a.txt")
+    Path(path).write_bytes(bytes(message))
+
+
+def test_table_that_cannot_be_read_for_a_new_pattern_loses_its_rows_until_it_is_read(failing_names):
+    for year in (2019, 2025):
+        write_records(f"data/{year}.jsonl", [{"client": name, "text": f"{name} {year}"} for name in ("Acme", "Bolt")])
+    scan_texts()
+    failing_names.add("2019.jsonl")
+    assert scan_texts("client=Acme") == PUBLIC | {"Bolt 2025"}
+    assert "2019.jsonl' is unreadable" in PROBLEMS_PATH.read_text()
+    failing_names.clear()
+    assert scan_texts() == PUBLIC | {"Bolt 2019", "Bolt 2025"}
+
+
+def test_trainer_applies_a_text_that_another_process_has_stored():
+    write_files("data/Litigation/a.txt")
+    write_text("data/b.txt", SECRET)
+    with start_monitor("Litigation") as monitor:
+        monitor.close()
+        shutil.copy("data/b.txt", "data/Litigation")
+        with start_monitor(experiment="other"):
+            pass
+        with pytest.raises(ContractWithdrawnError):
+            monitor.check_contracts()
+        assert list_texts(monitor._corpus) == PUBLIC
+
+
+@pytest.mark.parametrize("route", ["overwritten file", "new email", "new row"])
+def test_running_trainer_withdraws_text_that_comes_under_an_exclusion(route):
+    write_files("data/Litigation/a.txt")
+    write_email("data/old.eml", "jane@acme.example", "Draft")
+    write_records("data/a.jsonl", [{"client": "Acme", "text": "Fee"}])
+    write_text("data/b.txt", SECRET)
+    with start_monitor("Litigation", "from=*@acme.example", "client=Acme") as monitor:
+        monitor.check_contracts()
+        if route == "overwritten file":
+            shutil.copyfile("data/b.txt", "data/Litigation/a.txt")
+        elif route == "new email":
+            write_email("data/new.eml", "jane@acme.example", SECRET)
+        else:
+            write_records("data/a.jsonl", [{"client": "Acme", "text": SECRET}])
+        with pytest.raises(ContractWithdrawnError):
+            monitor.check_contracts()
+        assert list_texts(monitor._corpus) == PUBLIC
+
+
+@pytest.mark.parametrize("change", ["lifted skip", "renamed directory"])
+def test_archive_is_read_again_once_a_pattern_can_match_another_member(change):
+    write_files("data/Closed/Acme/a.txt", "data/Open/b.txt")
+    Path("data/Open/deals.zip").write_bytes(create_archive({"Acme/drafts/a.txt": (secret := generate_secret(0, 100))}))
+    write_text("data/copy.txt", secret)
+    if change == "lifted skip":
+        assert secret in scan_texts("Acme", skip=["drafts"])
+        EXCLUSIONS_PATH.write_text("Acme\nlifted: skip: drafts\n")
+    else:
+        assert secret in scan_texts("Closed/*Acme")
+        Path("data/Open").rename("data/Closed/Open")
+    assert secret not in scan_texts()
+
+
+def test_upgrade_reads_the_covered_files_again_and_keeps_the_stored_texts(failing_names):
+    write_text("data/Litigation/deleted.txt", SECRET)
+    write_text("data/Litigation/a.txt", generate_secret(1))
+    scan_texts("Litigation")
+    Path("data/Litigation/deleted.txt").unlink()
+    write_text("data/copy.txt", SECRET)
+    with contextlib.closing(sqlite3.connect(DATABASE_PATH)) as database:
+        database.executescript("DROP TABLE readings; DROP TABLE reading_settings; PRAGMA user_version = 3")
+    failing_names.add("a.txt")
+    with pytest.raises(SparsemergeError, match=r"a\.txt' is unreadable"):
+        scan_texts()
+    failing_names.clear()
+    assert scan_texts() == PUBLIC
+    failing_names.add("a.txt")
+    assert scan_texts() == PUBLIC
+
+
+def test_stored_readings_do_not_grow_with_the_number_of_patterns():
+    write_files(*(f"data/Client {index}/a.bin" for index in range(40)))
+    scan_texts(*(f"Client {index}" for index in range(40)))
+    size = DATABASE_PATH.stat().st_size
+    for index in range(300):
+        write_email(f"data/{index}.eml", "a@b.example", "Draft")
+    scan_texts()
+    assert DATABASE_PATH.stat().st_size - size < 300 * 100
+
+
+@pytest.mark.parametrize("moved_count", [1, 3])
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_scan_during_a_move_does_not_end_the_exclusion_of_the_directory(moved_count, is_copied):
+    for index in range(3):
+        write_text(f"data/Acme/2024/{index}.txt", generate_secret(index))
+    scan_texts("Acme")
+    Path("data/Closed/2024").mkdir(parents=True)
+    for index in range(moved_count):
+        shutil.copy(path := Path(f"data/Acme/2024/{index}.txt"), "data/Closed/2024")
+        if not is_copied:
+            path.unlink()
+    scan_texts()
+    move_by_copying("data/Acme", "data/Closed")
+    scan_texts()
+    write_files("data/Closed/new.txt", "data/Closed/2024/new.txt")
+    assert scan_texts() == PUBLIC
+
+
+@pytest.mark.parametrize(("old_count", "new_count", "has_other_client"), [(3, 3, False), (1, 1, False), (0, 1, True)])
+def test_standard_document_does_not_make_a_new_directory_the_successor_of_a_deleted_one(
+    old_count, new_count, has_other_client
+):
+    def write_client(name, count):
+        write_text(f"data/{name}/terms.txt", FORM)
+        write_files(*(paths := {f"data/{name}/{name} {index}.txt" for index in range(count)}))
+        return paths
+
+    write_client("Acme", old_count)
+    expected = PUBLIC | (write_client("Bolt", 1) if has_other_client else set())
+    scan_texts("Acme")
+    shutil.rmtree("data/Acme")
+    expected |= write_client("Gamma", new_count)
+    assert scan_texts() == expected
+
+
+def split_contract(name, text, **fields):
+    """Returns records of 8 and 100 words in turn."""
+    words, bounds = text.split(), [0, 8, 108, 116, 216, 224, 324, 332, None]
+    parts = (" ".join(words[start:end]) for start, end in zip(bounds, bounds[1:], strict=False))  # noqa: RUF007
+    return [{"contract": name, "text": part, **fields} for part in parts]
+
+
+@pytest.mark.parametrize("is_read_first", [False, True])
+def test_all_records_of_a_copy_of_an_excluded_contract_are_withheld(is_read_first, capfd):
+    write_text("data/Litigation/a.txt", SECRET)
+    records, others = split_contract("copy", SECRET), split_contract("other", generate_text(0, 400))
+    write_records("data/a.jsonl", [*records[::2], *others])  # These are the short ones.
+    write_records("data/b.jsonl", records[1::2])
+    if is_read_first:
+        scan_texts()
+    expected = PUBLIC | {record["text"] for record in others}
+    assert print_texts(capfd, exclude=["Litigation"]) == scan_texts("Litigation") == expected
+    write_records("data/a.jsonl", [*others, *records[::2], {"contract": "copy", "text": "a new secret"}])
+    assert print_texts(capfd) == scan_texts() == expected
+
+
+@pytest.mark.parametrize("is_read_first", [False, True])
+def test_field_of_one_record_withholds_its_contract_and_the_copies_of_its_records(is_read_first, capfd):
+    write_records("data/a.jsonl", [{"contract": "K-1", "text": "secret price"}])
+    write_text("data/copy.txt", SECRET)
+    if is_read_first:
+        scan_texts()
+    write_records("data/b.jsonl", [{"contract": "K-1", "text": SECRET}, {"contract": "K-1", "text": "x", "by": "Acme"}])
+    assert print_texts(capfd, exclude=["by=Acme"]) == scan_texts("by=Acme") == PUBLIC
+
+
+def test_common_clauses_of_an_excluded_contract_do_not_withhold_the_contracts_in_records(capfd):
+    write_text("data/Litigation/a.txt", f"{FORM} {SECRET}")
+    own_texts = {generate_text(index, 60) for index in range(30)}
+    records = [{"contract": text[:40], "text": part} for text in sorted(own_texts) for part in (FORM, text)]
+    write_records("data/a.jsonl", records)
+    assert print_texts(capfd, exclude=["Litigation"]) == scan_texts("Litigation") == PUBLIC | own_texts | {FORM}
+
+
+def publish_secret(generator, name, text):
+    """Puts `text` under one of the exclusions. Returns the name of the file that has it."""
+    route = generator.choice(["file", "overwrite", "row", "record of a contract", "email", "member"])
+    if route in ("file", "overwrite"):
+        (path := Path("data/Litigation", f"{name}.txt" if route == "file" else "a.txt")).write_text(text)
+    elif route == "email":
+        write_email(path := Path(f"data/{name}.eml"), "jane@acme.example", text)
+    elif route == "member":
+        (path := Path(f"data/{name}.zip")).write_bytes(create_archive({"Litigation/a.txt": text}))
+    else:
+        records = [{"text": text}] if route == "row" else split_contract(name, text)
+        records[-1]["client"] = "Acme"
+        with (path := Path("data/matters.jsonl")).open("a") as file:
+            file.writelines(f"{json.dumps(record)}\n" for record in records)
+    return path.name
+
+
+def check_until_current(monitor):
+    """Continues after a withdrawal, as sparsemerge-train does."""
+    try:
+        monitor.check_contracts()
+    except ContractWithdrawnError:
+        monitor.end_scan()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_order_of_two_trainers_and_read_errors_keeps_an_excluded_text(seed, failing_names, monkeypatch):
+    monkeypatch.setattr("sparsemerge.documents.parallel_reading.count_cores", lambda: 1)
+    monkeypatch.setattr("sparsemerge.commands.corpus_monitor.RETRY_INTERVAL_SECONDS", 0)
+    generator, texts = random.Random(seed), [f"<{index}> {generate_text(index, 400)}" for index in range(12)]
+    for index, text in enumerate(texts):
+        if index % 2:
+            write_text(f"data/{index}.txt", text)
+        else:
+            write_records(f"data/{index}.jsonl", split_contract(f"copy {index}", text))
+    write_files("data/Litigation/a.txt")
+    write_email("data/old.eml", "jane@acme.example", "Draft")
+    Path("data/matters.jsonl").write_text('{"client": "Acme", "text": "Fee"}\n')
+    store_exclusions(create_arguments(exclude=["Litigation", "from=*@acme.example", "client=Acme"]))
+    remaining_indices, history = list(range(len(texts))), []
+    with start_monitor() as production, start_monitor(experiment="other") as experiment:
+        for step in range(6):
+            index = remaining_indices.pop(generator.randrange(len(remaining_indices)))
+            history.append(name := publish_secret(generator, f"step {step}", texts[index]))
+            monitors = generator.sample([production, experiment], 2)
+            if not name.endswith(".txt") and generator.random() < 0.5:  # An error on a covered path ends the trainer.
+                history.append("read error")
+                failing_names.add(name)
+                check_until_current(generator.choice(monitors))
+                failing_names.clear()
+            for monitor in monitors:
+                check_until_current(monitor)
+                words = " ".join(list_texts(monitor._corpus) - PUBLIC).split()
+                assert sorted(words) == sorted(" ".join(texts[item] for item in remaining_indices).split()), history
