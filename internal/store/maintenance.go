@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -52,18 +51,20 @@ type assignedPayload struct {
 func (s *Store) ApplyAssignment(assignment placement.Assignment) placement.Report {
 	if own, _ := assignment.Directory.FindStore(assignment.Store); own.Instance == s.instance {
 		s.mutex.Lock()
-		s.addAssignedPayloads(assignment)
-		s.applyRetention(assignment.Retention)
+		if s.addAssignedPayloads(assignment) {
+			s.references.AddAssignment(assignment)
+			s.applyReferences()
+		}
 		s.mutex.Unlock()
 	}
 	return s.GetReport()
 }
 
-// addAssignedPayloads requires s.mutex.
-func (s *Store) addAssignedPayloads(assignment placement.Assignment) {
+// addAssignedPayloads requires s.mutex. It reports whether s.assigned is complete for assignment.
+func (s *Store) addAssignedPayloads(assignment placement.Assignment) (isComplete bool) {
 	if !assignment.Directory.Equal(s.directory) {
 		if assignment.IsIncremental { // The report's revision makes the leader send all payloads.
-			return
+			return false
 		}
 		clear(s.assigned)
 		s.directory = assignment.Directory
@@ -73,28 +74,11 @@ func (s *Store) addAssignedPayloads(assignment placement.Assignment) {
 		for _, payload := range payloads {
 			if s.assigned[payload.Digest] == nil {
 				s.assigned[payload.Digest] = &assignedPayload{Payload: payload, run: run, assignmentTime: time.Now(), isNew: assignment.IsIncremental}
+				s.pinRecord(payload.Digest, updateKey{run, payload.Round, payload.Member})
 			}
 		}
 	}
-}
-
-// applyRetention requires s.mutex.
-func (s *Store) applyRetention(retention placement.Retention) {
-	maps.DeleteFunc(s.assigned, func(_ digest.Digest, payload *assignedPayload) bool {
-		return retention.IsExpired(payload.run, payload.Round)
-	})
-	for name, file := range s.records {
-		isExpired := retention.IsExpired(file.run, file.round) || file.isInherited && !retention.HasRun(file.run)
-		switch {
-		case !isExpired && file.unpin == nil:
-			file.unpin = s.files.PinBlobs(name)
-		case isExpired && file.unpin != nil:
-			file.unpin()
-			file.unpin = nil
-		case isExpired && !s.files.HasBlob(name):
-			delete(s.records, name)
-		}
-	}
+	return true
 }
 
 // GetReport does not wait for the disk.
@@ -116,10 +100,10 @@ func (s *Store) GetReport() (report placement.Report) {
 	return report
 }
 
-// listAbsentPayloads requires s.mutex, like isArriving.
+// listAbsentPayloads includes the files that are not verified yet. It requires s.mutex, like isArriving.
 func (s *Store) listAbsentPayloads() (absent []*assignedPayload) {
 	for name, payload := range s.assigned {
-		if !s.files.HasBlob(name) {
+		if !s.files.HasBlob(name) || s.records[name].isUnverified {
 			absent = append(absent, payload)
 		}
 	}
@@ -139,6 +123,7 @@ func (s *Store) RunTasks(ctx context.Context) {
 	})
 	tasks.Go(func() {
 		for wait.SleepForDuration(ctx, maintenanceInterval) {
+			s.identifyFiles()
 			if err := s.files.CollectGarbage(deletionDelay); err != nil {
 				s.config.Logger.Error("deleting a payload failed", "error", err)
 			}
@@ -175,10 +160,8 @@ func (s *Store) repairPayloads(ctx context.Context) (hasProgress bool) {
 			s.mutex.Lock()
 			payload.attemptCount++
 			s.mutex.Unlock()
-			err := s.readFromSources(ctx, directory, payload.Payload, func(content io.Reader, size int64) error {
-				return s.writePayload(io.MultiReader(content, bytes.NewReader(payload.Digest[:])), size)
-			})
-			isLost := errors.Is(err, ErrLost) && s.files.RestoreFromFile(payload.Digest) != nil
+			err := s.repairPayload(ctx, directory, payload.Payload)
+			isLost := errors.Is(err, ErrLost)
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			if isLost && payload.lostTime.IsZero() {
@@ -192,6 +175,16 @@ func (s *Store) repairPayloads(ctx context.Context) (hasProgress bool) {
 	}
 	_ = group.Wait() // The next pass repeats what has failed.
 	return hasProgress
+}
+
+// repairPayload asks the other stores only if the local file is not intact. A read error may have been transient.
+func (s *Store) repairPayload(ctx context.Context, directory placement.Directory, payload placement.Payload) error {
+	if s.verifyFile(payload.Digest) == nil || s.files.RestoreFromFile(payload.Digest) == nil {
+		return nil
+	}
+	return s.readFromSources(ctx, directory, payload, func(content io.Reader, size int64) error {
+		return s.writePayload(io.MultiReader(content, bytes.NewReader(payload.Digest[:])), size)
+	})
 }
 
 // diskMonitor derives the disk's state from the results of blob.Store.PollHealth.

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -28,6 +30,7 @@ const (
 	routeGetPayload protocol.Route = "GET /v1/store/payloads/{digest}" // bytes
 
 	readProgressTimeout = 10 * time.Second
+	silenceMemory       = time.Minute
 	maximumReplySize    = 1 << 20
 )
 
@@ -158,16 +161,28 @@ func (s *Store) ReadPayload(ctx context.Context, directory placement.Directory, 
 	return content, err
 }
 
-// readFromSources passes the payload from one other store after another to consume, until that succeeds.
+// readFromSources passes the payload from one other store after another to consume, until that succeeds. A store that was
+// silent within silenceMemory comes last, and is not asked if the leader cannot reach it either.
 func (s *Store) readFromSources(ctx context.Context, directory placement.Directory, payload placement.Payload, consume func(io.Reader, int64) error) error {
 	cause, name := ErrLost, s.config.Credentials.Name
+	var responsive, silent []placement.Store
 	for _, source := range directory.ListSources(payload, name) {
-		if source.Name == name {
-			continue
+		if silenceTime, wasSilent := s.silenceTimes.Load(source.Name); wasSilent && time.Since(silenceTime.(time.Time)) < silenceMemory {
+			silent = append(silent, source)
+		} else if source.Name != name {
+			responsive = append(responsive, source)
 		}
-		err := s.readFromSource(ctx, source, payload, consume)
+	}
+	for index, source := range slices.Concat(responsive, silent) {
+		err := fmt.Errorf("%s does not answer", source.Name)
+		if index < len(responsive) || !source.IsUnavailable {
+			err = s.readFromSource(ctx, source, payload, consume)
+		}
 		if err == nil || errors.Is(err, blob.ErrWriteFailed) {
 			return err
+		}
+		if networkError, isNetworkError := errors.AsType[net.Error](err); ctx.Err() == nil && (errors.Is(err, wait.ErrNoProgress) || isNetworkError && networkError.Timeout()) {
+			s.silenceTimes.Store(source.Name, time.Now())
 		}
 		// A store that was lost and then removed never answers again.
 		if isLacking := errors.Is(err, errNotFound) || source.IsLeaving && source.IsUnavailable; !isLacking {

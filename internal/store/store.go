@@ -50,25 +50,20 @@ type Store struct {
 	laggingUploads *semaphore.Weighted
 	// directoryChanges notifies when directory is replaced.
 	directoryChanges wait.Broadcaster
+	// silenceTimes maps the name of a store to when a read from it last timed out.
+	silenceTimes sync.Map
 
 	mutex sync.Mutex
 	// directory is the one for which assigned is complete. It is empty until the leader has registered instance.
-	directory placement.Directory
-	assigned  map[digest.Digest]*assignedPayload
-	records   map[digest.Digest]*record
+	directory  placement.Directory
+	assigned   map[digest.Digest]*assignedPayload
+	references placement.References
+	records    map[digest.Digest]*record
+	// recordCounts has the number of records for each update.
+	recordCounts map[updateKey]int
 	// arrivingCounts has the number of transfers in progress for each update.
 	arrivingCounts map[updateKey]int
 	disk           diskMonitor
-}
-
-// record describes one file.
-type record struct {
-	run   protocol.RunID
-	round uint32
-	// isInherited is true for a file of an earlier process, which predates every assignment to this one.
-	isInherited bool
-	// unpin is nil while the round is expired.
-	unpin func()
 }
 
 type updateKey struct {
@@ -86,13 +81,13 @@ func OpenStore(config Config) (*Store, error) {
 	_ = durable.RemoveTemporaries(config.DataDirectory) // A file that cannot be deleted costs only its space.
 	s := &Store{
 		config: config, instance: rand.Text(), files: files, laggingUploads: semaphore.NewWeighted(laggingUploadLimit),
-		assigned: map[digest.Digest]*assignedPayload{}, records: map[digest.Digest]*record{}, arrivingCounts: map[updateKey]int{},
+		assigned: map[digest.Digest]*assignedPayload{}, records: map[digest.Digest]*record{},
+		recordCounts: map[updateKey]int{}, arrivingCounts: map[updateKey]int{},
 	}
-	for _, name := range files.ListBlobs() {
-		// A file with a damaged header gets the zero run. It is deleted, and fetched again if it is needed.
-		header, _ := protocol.ParseUpdateHeader(files.ReadPrefix(name, protocol.UpdateOverhead))
-		s.records[name] = &record{run: header.Run, round: header.Round, isInherited: true, unpin: files.PinBlobs(name)}
+	for _, name := range files.ListFiles() {
+		s.records[name] = &record{isUnverified: true, unpin: files.PinBlobs(name)}
 	}
+	s.identifyFiles()
 	return s, nil
 }
 
@@ -138,7 +133,9 @@ func (s *Store) writePayload(source io.Reader, size int64) error {
 	if name != staged.GetDigest() {
 		return fmt.Errorf("the content of update %s has the digest %s", name, staged.GetDigest())
 	}
-	s.addRecord(name, header)
+	if err := s.addRecord(name, key); err != nil {
+		return err
+	}
 	return staged.CommitBlob()
 }
 
@@ -147,18 +144,6 @@ func (s *Store) addArrivingCount(key updateKey, count int) {
 	defer s.mutex.Unlock()
 	if s.arrivingCounts[key] += count; s.arrivingCounts[key] == 0 {
 		delete(s.arrivingCounts, key)
-	}
-}
-
-// addRecord pins the file until an assignment shows that its round has expired. So no timeout limits the time between a
-// confirmation and the commit of its update.
-func (s *Store) addRecord(name digest.Digest, header protocol.UpdateHeader) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	previous := s.records[name]
-	s.records[name] = &record{run: header.Run, round: header.Round, unpin: s.files.PinBlobs(name)}
-	if previous != nil && previous.unpin != nil {
-		previous.unpin()
 	}
 }
 

@@ -168,7 +168,8 @@ func TestPayloadIsDeletedOnlyAfterItsRoundHasExpired(t *testing.T) {
 	c.registerStores()
 	c.sendAssignments(3)
 	requireAfterRetention(placement.Retention{{Run: testRun, First: 3, Last: math.MaxUint32}, {Run: testRun, First: 2, Last: 2}}, second.Digest)
-	requireAfterRetention(placement.Retention{{Run: protocol.RunID{2}}}) // The cluster was erased before this process started.
+	requireAfterRetention(placement.Retention{{Run: protocol.RunID{2}}}, second.Digest) // The only coordinator has started without its disk.
+	requireAfterRetention(placement.Retention{{Run: testRun, First: 1}})
 }
 
 func TestOnlyStoresExchangePayloadsAndOnlyCoordinatorsAssignThem(t *testing.T) {
@@ -224,4 +225,58 @@ func TestCopyIsRepeatedAfterItsReplyWasLost(t *testing.T) {
 	payload, _ := c.saveUpdate(1, 0)
 	require.Equal(t, []string{"aggregator-0", "aggregator-1"}, payload.Stores)
 	require.Less(t, time.Since(start), 20*time.Second)
+}
+
+func TestDamagedFileOfAnEarlierProcessCountsNeitherAsPresentNorAsAConfirmation(t *testing.T) {
+	c := startCluster(t, 1, 2, 3)
+	payload, _ := c.saveUpdate(1, 1)
+	c.waitUntil(func() bool { return c.countCopies(payload.Digest) == 3 })
+	for index, store := range c.stores[:2] {
+		file, err := store.OpenPayload(payload.Digest)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(file.Name(), append(c.signUpdate(1, 1, 1)[:payload.Size-8], "replaced"...), 0o600))
+		require.NoError(t, file.Close())
+		c.stores[index] = c.startStore(store.config.Credentials.Name, uint64(index+1), store.config.DataDirectory)
+	}
+	c.registerStores()
+	c.sendAssignments(1, payload)
+	require.Equal(t, 1, c.stores[0].GetReport().MissingCount)
+	require.True(t, c.stores[0].repairPayloads(t.Context()))
+	require.Zero(t, c.stores[0].GetReport().MissingCount)
+
+	require.NoError(t, c.stores[1].writePayload(bytes.NewReader(append(c.signUpdate(1, 1, 1), payload.Digest[:]...)), int64(payload.Size)))
+	for _, store := range c.stores {
+		_, err := store.files.ReadBlob(payload.Digest)
+		require.NoError(t, err)
+	}
+}
+
+func TestIntactFileIsRestoredAfterAReadErrorWhileAnotherStoreIsDown(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	payload, _ := c.saveUpdate(1, 0)
+	c.sendAssignments(1, payload)
+	c.stores[1].server.Close()
+	file, err := c.stores[0].OpenPayload(payload.Digest)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	require.NoError(t, os.Rename(file.Name(), file.Name()+".hidden"))
+	_, err = c.stores[0].OpenPayload(payload.Digest)
+	require.Error(t, err)
+	require.NoError(t, os.Rename(file.Name()+".hidden", file.Name()))
+	require.True(t, c.stores[0].repairPayloads(t.Context()))
+	require.Equal(t, 1, c.countCopies(payload.Digest))
+}
+
+func TestSilentSourceIsAskedLastAfterItsTimeout(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, 2)
+	payload, _ := c.saveUpdate(1, 0)
+	c.stores[0].isHung.Store(true)
+	_, err := c.stores[1].ReadPayload(t.Context(), c.directory, payload)
+	require.NoError(t, err)
+	c.stores[0].isHung.Store(false)
+	c.stores[0].losesNextReply.Store(true)
+	_, err = c.stores[1].ReadPayload(t.Context(), c.directory, payload)
+	require.NoError(t, err)
+	require.True(t, c.stores[0].losesNextReply.Load(), "expected no request")
 }

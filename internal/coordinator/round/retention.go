@@ -8,6 +8,11 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
+const (
+	// emptyRoundLimit bounds the empty rounds that the retention settings do not count, and so their entries in Retained.
+	emptyRoundLimit = 4096
+)
+
 // Retained lists, by version, the blobs of a run that the retention settings still keep.
 type Retained struct {
 	Checkpoints map[uint32]protocol.BlobReference `json:"checkpoints"`
@@ -51,16 +56,18 @@ func (r *Run) listBlobs() []digest.Digest {
 func (r *Run) retainRound(round *Round) {
 	version := r.GetVersion()
 	r.Retained.Payloads[version] = round.listRetainedUpdates()
-	r.Retained.ApplyRetention(version, r.Settings, false, r.Evaluation.StartVersion, r.Evaluation.getFallbackVersion())
+	r.Retained.ApplyRetention(version, r.Settings, r.Evaluation.StartVersion, r.Evaluation.getFallbackVersion())
 }
 
 // ApplyRetention drops what settings do not keep at version, except the pinned versions.
-func (r *Retained) ApplyRetention(version uint32, settings protocol.RunSettings, countsEmptyRounds bool, pinned ...uint32) {
+func (r *Retained) ApplyRetention(version uint32, settings protocol.RunSettings, pinned ...uint32) {
 	// findBase returns the version that precedes the newest by count rounds.
 	findBase := func(count uint32) uint32 {
 		base := version
-		for ; count > 0 && base > 0; base-- {
-			if delta, isRetained := r.Deltas[base]; countsEmptyRounds || !isRetained || !delta.Digest.IsZero() {
+		for emptyCount := 0; count > 0 && base > 0; base-- {
+			if delta, isRetained := r.Deltas[base]; isRetained && delta.Digest.IsZero() && emptyCount < emptyRoundLimit {
+				emptyCount++
+			} else {
 				count--
 			}
 		}

@@ -205,7 +205,7 @@ func (s *Supervisor) startExchanges(ctx context.Context, revision uint64, names 
 		return nil
 	}
 	s.config.ReadState(func(state *round.State) {
-		common.Directory, common.Retention = state.Stores, append(state.GetRetention(), leases...)
+		common.Directory, common.Retention, common.Leases = state.Stores, append(state.GetRetention(), leases...), leases
 		for _, run := range state.ListCurrentRuns() {
 			nextRounds[run.ID] = run.GetVersion() + 1
 			for _, address := range dueAddresses {
@@ -216,9 +216,9 @@ func (s *Supervisor) startExchanges(ctx context.Context, revision uint64, names 
 			}
 		}
 	})
-	assigned := map[suffix]map[string][]placement.Payload{}
+	assigned, listings := map[suffix]map[string][]placement.Payload{}, map[suffix]placement.Listing{}
 	for key, listed := range payloads {
-		assigned[key] = common.Directory.AssignPayloads(listed)
+		assigned[key], listings[key] = common.Directory.AssignPayloads(listed), placement.NewListing(listed, key.firstRound, nextRounds[key.run]-1)
 	}
 	for _, address := range dueAddresses {
 		known, name, assignment := s.contacts[address], names[address], placement.Assignment{}
@@ -226,8 +226,10 @@ func (s *Supervisor) startExchanges(ctx context.Context, revision uint64, names 
 		if _, isListed := common.Directory.FindStore(name); isListed && !known.hasFailed { // After a failure, it must first answer again.
 			assignment = common
 			assignment.Store, assignment.Payloads, assignment.IsIncremental = name, map[protocol.RunID][]placement.Payload{}, len(firstRounds) > 0
+			assignment.Listings = map[protocol.RunID]placement.Listing{}
 			for run := range nextRounds {
-				assignment.Payloads[run] = assigned[suffix{run, firstRounds[run]}][name]
+				key := suffix{run, firstRounds[run]}
+				assignment.Payloads[run], assignment.Listings[run] = assigned[key][name], listings[key]
 			}
 		}
 		if known.isExchanging, known.startTime, known.revision = true, time.Now(), common.Directory.Revision; known.silenceStart.IsZero() {

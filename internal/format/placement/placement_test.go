@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/protocol"
 )
 
 // newDirectory has three replicas, whose stores are aggregator-R-INDEX.
@@ -166,4 +167,17 @@ func TestStoreOfALostCoordinatorTakesOnlyItsReplicasShareOfTheUploads(t *testing
 		uploadCounts[append(directory.ListUploadAddresses(member), "a coordinator")[0]]++
 	}
 	require.Equal(t, map[string]int{"aggregator-1-0": 200, "aggregator-2-0": 100, "aggregator-3-0": 100, "a coordinator": 200}, uploadCounts)
+}
+
+func TestListingDeletesNoPayloadOfARoundThatItSkipsOrThatIsOpenAgain(t *testing.T) {
+	var references References
+	addListing := func(first, version uint32) {
+		references.AddAssignment(Assignment{Listings: map[protocol.RunID]Listing{{}: NewListing(nil, first, version)}})
+	}
+	addListing(0, 1)
+	addListing(3, 3)
+	require.False(t, references.IsNeeded(digest.Digest{}, protocol.RunID{}, 1))
+	require.True(t, references.IsNeeded(digest.Digest{}, protocol.RunID{}, 2))
+	addListing(0, 0)
+	require.True(t, references.IsNeeded(digest.Digest{}, protocol.RunID{}, 1))
 }

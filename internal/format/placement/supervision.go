@@ -7,32 +7,14 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-// RoundRange is the rounds from First to Last of a run. It is empty if First exceeds Last.
-type RoundRange struct {
-	Run   protocol.RunID `json:"run"`
-	First uint32         `json:"first"`
-	Last  uint32         `json:"last"`
-}
-
-// Retention has at least one range for every run that exists.
-type Retention []RoundRange
-
-// IsExpired reports whether the payloads of a round may be deleted. It is false for a run that the Retention predates,
-// so an outdated Retention never deletes a payload that is still needed.
-func (r Retention) IsExpired(run protocol.RunID, round uint32) bool {
-	return r.HasRun(run) && !slices.ContainsFunc(r, func(kept RoundRange) bool { return kept.Run == run && kept.First <= round && round <= kept.Last })
-}
-
-// HasRun reports whether the run existed when the Retention was made.
-func (r Retention) HasRun(run protocol.RunID) bool {
-	return slices.ContainsFunc(r, func(kept RoundRange) bool { return kept.Run == run })
-}
-
 // Assignment is the leader's message to one store. All its fields are from one committed state.
 type Assignment struct {
 	Store     string    `json:"store"`
 	Directory Directory `json:"directory"`
-	Retention Retention `json:"retention"`
+	// Retention includes Leases, the rounds of which a backup or an export needs every payload.
+	Retention Retention                  `json:"retention"`
+	Leases    Retention                  `json:"leases,omitempty"`
+	Listings  map[protocol.RunID]Listing `json:"listings,omitempty"`
 	// Payloads are those that the store must have, by run. If IsIncremental, they add to the earlier ones of the same revision.
 	Payloads      map[protocol.RunID][]Payload `json:"payloads"`
 	IsIncremental bool                         `json:"is_incremental,omitzero"`

@@ -50,16 +50,14 @@ func (s *Store) ReadBlob(name digest.Digest) ([]byte, error) {
 	return content, nil
 }
 
-// ReadPrefix returns the first size bytes of a blob without verifying them, or fewer if the read fails.
-func (s *Store) ReadPrefix(name digest.Digest, size int) []byte {
+// ReadPrefix returns the first size bytes of a file without verifying them, or all of a shorter file.
+func (s *Store) ReadPrefix(name digest.Digest, size int64) ([]byte, error) {
 	file, err := os.Open(s.getPath(name))
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer file.Close()
-	prefix := make([]byte, size)
-	count, _ := io.ReadFull(file, prefix)
-	return prefix[:count]
+	return io.ReadAll(io.LimitReader(file, size))
 }
 
 // RunScrubber verifies every blob once per interval until ctx ends, so that damage is repaired while other copies exist.

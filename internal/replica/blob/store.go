@@ -91,7 +91,8 @@ func (s *Store) loadSubdirectory(path string) error {
 		}
 		info, err := file.Info()
 		if err != nil {
-			continue // a damaged file counts as missing
+			s.recordUnusableFile(name, 0)
+			continue
 		}
 		s.mutex.Lock()
 		s.records[name] = &record{size: info.Size(), releasedAt: time.Now()}
@@ -204,6 +205,13 @@ func (s *Store) ListBlobs() []digest.Digest {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.DeleteFunc(slices.Collect(maps.Keys(s.records)), func(name digest.Digest) bool { return s.records[name].corrupt })
+}
+
+// ListFiles returns the blobs that have a file, even an unusable one.
+func (s *Store) ListFiles() []digest.Digest {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.records))
 }
 
 func (s *Store) findRecord(name digest.Digest) *record {

@@ -159,8 +159,8 @@ func (b *Staged) CommitBlob() error {
 	store := b.store
 	defer b.file.DiscardFile()
 	defer store.PinBlobs(b.name)()
-	if store.HasBlob(b.name) {
-		return nil
+	if existing, err := store.OpenFile(b.name); err == nil { // Its name alone does not show that a file is intact.
+		return existing.Close()
 	}
 	info, err := b.file.Stat()
 	if err == nil {
