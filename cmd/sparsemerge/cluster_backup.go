@@ -18,7 +18,7 @@ func newBackupCommand() *cobra.Command {
 		Short: "Copy the members, runs, versions and audit log of a running cluster",
 		Long: "Write a consistent copy of the replicated state to a new DIRECTORY while rounds continue.\n" +
 			"If the open round has saved updates, the command first waits for its publication. If that does not come,\n" +
-			"it writes a backup without those updates, and exits with code 5. It does the same for blobs that every coordinator has lost.\n" +
+			"it writes a backup without those updates, and exits with code 5. It does the same for blobs that no server can supply.\n" +
 			"The backup holds no private keys; keep the cluster directory too.",
 		Args: cobra.ExactArgs(1),
 	}
@@ -34,7 +34,7 @@ func newBackupCommand() *cobra.Command {
 			omissions = append(omissions, fmt.Sprintf("%d saved update(s) whose round was not published in time", summary.UnpublishedUpdateCount))
 		}
 		if len(summary.LostBlobs) > 0 {
-			omissions = append(omissions, fmt.Sprintf("%d blob(s) that every coordinator has lost", len(summary.LostBlobs)))
+			omissions = append(omissions, fmt.Sprintf("%d blob(s) that no server could supply", len(summary.LostBlobs)))
 		}
 		if err == nil && omissions != nil {
 			return withExitCode(exitCheckFailed, fmt.Errorf("the backup can be restored, but lacks %s; "+
@@ -65,7 +65,7 @@ func newRestoreCommand() *cobra.Command {
 			slog.Warn("the backup lacks updates that were saved before it", "update_count", summary.UnpublishedUpdateCount)
 		}
 		if len(summary.LostBlobs) > 0 {
-			slog.Warn("the backup lacks blobs that every coordinator had lost", "blobs", summary.LostBlobs)
+			slog.Warn("the backup lacks blobs that no server could supply", "blobs", summary.LostBlobs)
 		}
 		return printMessage(command, summary, "Restored the backup of %s. No member can connect until it joins with a new invitation.\n"+
 			"1. Repeat the revocations, suspensions and weights since then; `sparsemerge member list` shows those of the backup.\n"+

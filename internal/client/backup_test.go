@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,17 +14,20 @@ import (
 
 func TestBackupLeavesACoordinatorThatServesItsStateButNoBlob(t *testing.T) {
 	t.Parallel()
+	var failedHost atomic.Value
 	cluster := startReplicas(t, 0, func(_ int64, writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path != protocol.RouteBackup.FormatPath() {
+		if request.URL.Path == protocol.RouteBackup.FormatPath() {
+			failedHost.Store(request.Host)
+		} else if failedHost.Load() == request.Host || request.URL.Path != protocol.RouteGetBlob.FormatPath(digest.ComputeSHA256([]byte("{}"))) {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		}
 		_, _ = writer.Write([]byte("{}"))
 	})
-	_, failedSource, err := (&client.LeasingSource{Client: cluster}).OpenBackup(t.Context())
+	_, source, err := (&client.LeasingSource{Client: cluster}).OpenBackup(t.Context())
 	require.NoError(t, err)
-	_, err = failedSource.OpenBlob(t.Context(), digest.ComputeSHA256(nil))
+	content, err := source.OpenBlob(t.Context(), digest.ComputeSHA256([]byte("{}")))
+	require.NoError(t, err)
+	require.NoError(t, content.Close())
+	_, err = source.OpenBlob(t.Context(), digest.ComputeSHA256(nil))
 	require.ErrorIs(t, err, client.ErrUnreachable)
-	_, nextSource, err := (&client.LeasingSource{Client: cluster}).OpenBackup(t.Context())
-	require.NoError(t, err)
-	require.NotEqual(t, failedSource.GetCoordinators(), nextSource.GetCoordinators())
 }

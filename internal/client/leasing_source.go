@@ -12,7 +12,11 @@ import (
 	"sparsemerge/internal/platform/wait"
 )
 
-const leaseRenewalInterval = 30 * time.Second
+const (
+	leaseRenewalInterval = 30 * time.Second
+	// The stall timeouts of minimumBlobAttemptLimit attempts add up to a minute.
+	minimumBlobAttemptLimit = 5
+)
 
 // LeasingSource is the operator's source of versions. Every replica keeps the blobs and updates that the state retained at its
 // start, so a download outlasts the run's retention and the loss of a replica.
@@ -39,7 +43,7 @@ func (c *Client) LeaseBlobs(ctx context.Context) (*LeasingSource, error) {
 			_ = c.callReplica(ctx, address, initialStallTimeout, newRequest(protocol.RouteEndLease, source.id), ignoreContent)
 		})
 	}
-	if err := c.callRoute(ctx, newRequest(protocol.RouteRenewLease, source.id), ignoreContent); err != nil && !errors.Is(err, ErrUnknownRoute) {
+	if err := source.CheckQuorum(ctx); err != nil && !errors.Is(err, ErrUnknownRoute) {
 		source.EndLease()
 		return nil, err
 	}
@@ -52,9 +56,20 @@ func (s *LeasingSource) EndLease() {
 	s.renewals.Wait()
 }
 
-// OpenBackup adds the backup's blobs to the lease.
+// OpenBackup adds the backup's blobs to the lease. The client is for OpenBlob, and fails after a few attempts at each replica.
 func (s *LeasingSource) OpenBackup(ctx context.Context) (protocol.Backup, *Client, error) {
-	return s.openBackup(ctx, s.id)
+	backup, err := s.getBackup(ctx, s.id)
+	config := s.config
+	config.Coordinators = s.GetCoordinators()
+	config.AttemptLimit = max(minimumBlobAttemptLimit, 2*len(config.Coordinators))
+	source := NewClient(config)
+	source.keys, source.silence, source.current = s.keys, s.silence, s.getAddress()
+	return backup, source, err
+}
+
+// CheckQuorum returns nil once a replica has answered from the current state.
+func (s *LeasingSource) CheckQuorum(ctx context.Context) error {
+	return s.callRoute(ctx, newRequest(protocol.RouteRenewLease, s.id), ignoreContent)
 }
 
 // GetPlan fails for a version that the run no longer retains.

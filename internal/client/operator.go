@@ -2,11 +2,9 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/url"
-	"time"
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
@@ -107,21 +105,14 @@ func (c *Client) ChangeMember(ctx context.Context, change protocol.MemberChange)
 
 // GetBackup returns the replicated state.
 func (c *Client) GetBackup(ctx context.Context) (protocol.Backup, error) {
-	backup, _, err := c.openBackup(ctx, "")
-	return backup, err
+	return c.getBackup(ctx, "")
 }
 
-// openBackup returns the replicated state, and a client of the only replica that keeps its blobs for OpenBlob.
-func (c *Client) openBackup(ctx context.Context, leaseID string) (backup protocol.Backup, source *Client, err error) {
-	const sourceAttemptLimit = 5 // The stall timeouts add up to a minute.
+// getBackup adds the blobs of the state to a lease on the replica that answers.
+func (c *Client) getBackup(ctx context.Context, leaseID string) (protocol.Backup, error) {
 	message := newRequest(protocol.RouteBackup)
 	message.path += "?" + protocol.QueryLease + "=" + leaseID
-	err = c.retryAttempts(ctx, func(address string, stallTimeout time.Duration) error {
-		source = c.SelectReplica(address, sourceAttemptLimit)
-		source.config.OnFailure = c.reportFailure // The next call must not select a replica that cannot serve its blobs.
-		return c.callReplica(ctx, address, stallTimeout, message, func(content []byte) error { return json.Unmarshal(content, &backup) })
-	})
-	return backup, source, err
+	return callJSON[protocol.Backup](ctx, c, message, nil)
 }
 
 // ReplaceReplica replaces a voter permanently.

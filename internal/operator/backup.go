@@ -6,23 +6,16 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator/provision"
 	"sparsemerge/internal/platform/durable"
-	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/wait"
 )
 
@@ -32,7 +25,6 @@ const (
 	backupIndexFile = "backup.json"
 	// backupBlobDirectory holds the state and each blob under its digest.
 	backupBlobDirectory = "blobs"
-	downloadConcurrency = 8
 	// publicationTimeout is how long after its deadline a round counts as overdue.
 	publicationTimeout      = 2 * time.Minute
 	publicationPollInterval = 500 * time.Millisecond
@@ -56,7 +48,7 @@ type BackupSummary struct {
 	ByteCount int64     `json:"byte_count"`
 	// UnpublishedUpdateCount is how many updates were saved before the backup, but may be in none of its versions.
 	UnpublishedUpdateCount int `json:"unpublished_update_count,omitzero"`
-	// LostBlobs are those that the backup lacks, because every coordinator had lost them.
+	// LostBlobs are those that the backup lacks, because no server could supply them.
 	LostBlobs []digest.Digest `json:"lost_blobs,omitempty"`
 }
 
@@ -131,71 +123,6 @@ func (o *Operator) waitForPublication(ctx context.Context, run protocol.RunStatu
 		}
 	}
 	return 0, context.Cause(ctx)
-}
-
-// downloadBackup starts again with a newer state if the replica that keeps the blobs is lost. It fails once as many
-// consecutive attempts as there are coordinators have stored no blob.
-func (o *Operator) downloadBackup(ctx context.Context, directory string) (backup protocol.Backup, summary BackupSummary, err error) {
-	lease, err := o.Client.LeaseBlobs(ctx)
-	if err != nil {
-		return backup, summary, err
-	}
-	defer lease.EndLease()
-	for failureCount := 0; failureCount < len(o.Client.GetCoordinators()); failureCount++ {
-		summary = BackupSummary{Time: identity.GetWallTime()}
-		var source *client.Client
-		if backup, source, err = lease.OpenBackup(ctx); err != nil {
-			break
-		}
-		var hasProgress bool
-		if hasProgress, err = downloadBlobs(ctx, source, directory, backup.Blobs, &summary); err == nil {
-			backup.Blobs = slices.DeleteFunc(backup.Blobs, func(name digest.Digest) bool { return slices.Contains(summary.LostBlobs, name) })
-			break
-		}
-		if hasProgress {
-			failureCount = -1
-		}
-	}
-	return backup, summary, err
-}
-
-// downloadBlobs sets ByteCount and LostBlobs of summary. It keeps the blobs of an earlier attempt.
-func downloadBlobs(ctx context.Context, source *client.Client, directory string, names []digest.Digest, summary *BackupSummary) (hasProgress bool, _ error) {
-	var mutex sync.Mutex
-	var byteCount, storedCount atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(downloadConcurrency)
-	for _, name := range names {
-		group.Go(func() error {
-			if size, err := blobFile(getBackupBlobPath(directory, name)).verifyDigest(name); err == nil {
-				byteCount.Add(size)
-				return nil
-			}
-			content, err := source.OpenBlob(ctx, name)
-			if protocol.GetCode(err) == protocol.CodeNotFound {
-				mutex.Lock()
-				defer mutex.Unlock()
-				summary.LostBlobs = append(summary.LostBlobs, name)
-				return nil
-			}
-			if err != nil {
-				return err
-			}
-			defer content.Close()
-			err = durable.WriteStream(getBackupBlobPath(directory, name), func(writer io.Writer) error {
-				size, err := io.Copy(writer, content)
-				byteCount.Add(size)
-				return err
-			})
-			if err == nil {
-				storedCount.Add(1)
-			}
-			return err
-		})
-	}
-	err := group.Wait()
-	summary.ByteCount = byteCount.Load()
-	return storedCount.Load() > 0, err
 }
 
 // RestoreBackup verifies the backup in directory and loads it into an empty cluster. Every member then needs a new invitation.

@@ -36,7 +36,7 @@ func TestBlobThatEveryCoordinatorHasLostPreventsNoBackup(t *testing.T) {
 		require.Contains(collector, string(output), "lost_blob_count=1")
 	}
 	c.waitUntil(checkWarning)
-	c.expectError(5, "lacks 1 blob(s) that every coordinator has lost", "cluster", "backup", "backup")
+	c.expectError(5, "lacks 1 blob(s) that no server could supply", "cluster", "backup", "backup")
 
 	c.eraseCoordinators()
 	require.Equal(t, []digest.Digest{lost}, runJSON[operator.BackupSummary](c.shell, "cluster", "restore", "backup").LostBlobs)

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -263,18 +264,19 @@ func TestLongHistoryIsRestoredAndBackedUp(t *testing.T) {
 	}
 }
 
-// interruptingTransport lets one blob request of each attempt succeed, while the count of attempts is below limit.
+// interruptingTransport fails the first limit requests for each blob.
 type interruptingTransport struct {
 	http.RoundTripper
-	attemptCount, blobCount atomic.Int32
-	limit                   int32
+	stateCount    atomic.Int32
+	requestCounts sync.Map
+	limit         int32
 }
 
 func (i *interruptingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	count, _ := i.requestCounts.LoadOrStore(request.URL.Path, new(atomic.Int32))
 	if request.URL.Path == protocol.RouteBackup.FormatPath() {
-		i.attemptCount.Add(1)
-		i.blobCount.Store(0)
-	} else if strings.Contains(request.URL.Path, "/blobs/") && i.attemptCount.Load() < i.limit && i.blobCount.Add(1) > 1 {
+		i.stateCount.Add(1)
+	} else if strings.Contains(request.URL.Path, "/blobs/") && count.(*atomic.Int32).Add(1) <= i.limit {
 		return nil, io.ErrUnexpectedEOF
 	}
 	return i.RoundTripper.RoundTrip(request)
@@ -285,9 +287,10 @@ func TestBackupContinuesWhileItsAttemptsMakeProgress(t *testing.T) {
 	c, _ := startTraining(t, 0)
 	cluster, err := operator.OpenDirectory(c.cluster.Directory)
 	require.NoError(t, err)
-	transport := &interruptingTransport{RoundTripper: cluster.CoordinatorHTTP.Transport, limit: 5}
+	transport := &interruptingTransport{RoundTripper: cluster.CoordinatorHTTP.Transport, limit: 15}
 	cluster.CoordinatorHTTP.Transport = transport
-	_, err = cluster.CreateBackup(t.Context(), c.getPath("backup"), 0)
+	summary, err := cluster.CreateBackup(t.Context(), c.getPath("backup"), 0)
 	require.NoError(t, err)
-	require.Greater(t, int(transport.attemptCount.Load()), len(c.cluster.Coordinators))
+	require.Empty(t, summary.LostBlobs)
+	require.EqualValues(t, 1, transport.stateCount.Load())
 }

@@ -158,6 +158,14 @@ func TestStatusAndBackupNameAPayloadThatEveryStoreHasLost(t *testing.T) {
 	c.trainRound(firms...)
 }
 
+func TestBackupOmitsThePayloadsOfStoresThatAreDown(t *testing.T) {
+	t.Parallel()
+	c, _ := startStoreTraining(t, 1, 2)
+	c.cluster.ListStores()[0].KillProcess()
+	c.expectError(5, "lacks 1 blob(s)", "cluster", "backup", "backup")
+	require.FileExists(t, c.getPath(filepath.Join("backup", "backup.json")))
+}
+
 func TestSilentStoreIsNotRemovedWithTheOnlyCopyOfAPayload(t *testing.T) {
 	t.Parallel()
 	c, _ := startStoreTraining(t, 1, 2)
