@@ -42,6 +42,7 @@ type cacheOrigin struct {
 	waitForBarrier   func(context.Context) error
 	startTime        time.Time
 	downloads        *tcp.Limiter
+	leases           *downloadLeases
 	// indices holds functions that compute a blob's index once.
 	indices *lru.Cache[digest.Digest, func() (shard.ChunkIndex, error)]
 }
@@ -51,6 +52,7 @@ func newCacheOrigin(c *coordinator) (*cacheOrigin, error) {
 	return &cacheOrigin{
 		machine: c.machine, node: c.node, pool: c.pool, listCoordinators: c.peers.listCoordinators, waitForBarrier: c.log.waitForBarrier,
 		startTime: time.Now(), indices: indices, downloads: tcp.NewLimiter(func() float64 { return c.Node.LinkMbit / 2 }),
+		leases: &downloadLeases{pinBlob: func(name digest.Digest) func() { return c.node.GetStore().PinBlobs(name) }},
 	}, err
 }
 
@@ -105,8 +107,7 @@ func (o *cacheOrigin) checkDownload(name digest.Digest) (err error) {
 	}
 	o.machine.readState(func(state *round.State) {
 		if name.IsZero() || !slices.ContainsFunc(state.Runs, func(run *round.Run) bool {
-			return isCacheable(run) &&
-				(run.CoordinateMap == name || slices.ContainsFunc(run.ListDownloads(), func(blob protocol.BlobReference) bool { return blob.Digest == name }))
+			return isCacheable(run) && (run.CoordinateMap == name || o.leases.admitDownload(run, name))
 		}) {
 			err = protocol.NewRefusal(protocol.CodeGone, "blob %s is not a retained download; ask a coordinator", name)
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -90,4 +91,29 @@ func TestCachesMayFetchAPreparedDownloadBeforeItsCommit(t *testing.T) {
 	require.NoError(t, origin.checkDownload(prepared.Digest))
 	run.Manifests = make([]digest.Digest, 2) // Another leader has published the version.
 	require.Error(t, origin.checkDownload(prepared.Digest))
+}
+
+func TestDownloadThroughACacheOutlastsTheRetentionButNoCacheExtendsThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		origin, run := newOriginWithRun(t)
+		var pinCount atomic.Int32
+		origin.leases.pinBlob = func(digest.Digest) func() { pinCount.Add(1); return func() { pinCount.Add(-1) } }
+		started, unrequested := digest.Digest{1}, digest.Digest{2}
+		run.Settings.SlowestLinkMbit = 8
+		run.Retained.Checkpoints = map[uint32]protocol.BlobReference{0: {Digest: started, Size: 100e6}, 1: {Digest: unrequested, Size: 100e6}}
+		for range 2 {
+			time.Sleep(300 * time.Second)
+			require.NoError(t, origin.checkDownload(started))
+		}
+		clear(run.Retained.Checkpoints)
+		require.Error(t, origin.checkDownload(unrequested))
+		for range 3 {
+			time.Sleep(130 * time.Second)
+			require.NoError(t, origin.checkDownload(started))
+			require.EqualValues(t, 1, pinCount.Load())
+		}
+		time.Sleep(130 * time.Second)
+		require.Equal(t, protocol.CodeGone, protocol.GetCode(origin.checkDownload(started)))
+		require.Zero(t, pinCount.Load())
+	})
 }

@@ -130,6 +130,11 @@ func (f *versionFollower) followVersions(ctx context.Context) error {
 	}
 	for _, kind := range f.derivations {
 		if built := kind.built; built != nil && f.log.node.IsLeader() && time.Now().After(built.proposeAt) {
+			if keyframe := built.command.AddKeyframe; keyframe != nil {
+				f.run.readRun(func(_ *round.State, run *round.Run) {
+					keyframe.RetainedCount = run.CountNeededKeyframes(getTransferTime(run, keyframe.Steps[0].Blob.Size))
+				})
+			}
 			if _, err := f.log.executeCommand(ctx, new(built.command), built.listBlobs()...); err != nil {
 				return err
 			}

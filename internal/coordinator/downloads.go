@@ -108,13 +108,11 @@ func (d *downloadService) handleCheckpoint(call *apiCall) (any, error) {
 	})
 }
 
-// handleDownload serves only the blobs that the run lists for download. A member also knows the digests of manifests and updates.
+// handleDownload serves only the blobs that the run lists or has leased for download. A member also knows the digests of manifests and updates.
 func (d *downloadService) handleDownload(call *apiCall) (any, error) {
 	return d.serveRunBlob(call, func(run *round.Run, _ uint32) (digest.Digest, error) {
-		for _, blob := range run.ListDownloads() {
-			if blob.Digest.String() == call.request.PathValue("digest") {
-				return blob.Digest, nil
-			}
+		if name, err := call.parseDigest(); err == nil && d.caches.leases.admitDownload(run, name) {
+			return name, nil
 		}
 		return digest.Digest{}, protocol.NewRefusal(protocol.CodeGone, "run %s retains no download %.80q; request a plan", run.ID, call.request.PathValue("digest"))
 	})

@@ -59,7 +59,10 @@ func (m *Model) SynchronizePreview(ctx context.Context, source PreviewSource, mi
 		if err != nil {
 			return err
 		}
-		if err := m.downloadStep(ctx, source, step); err != nil {
+		if err := m.downloadStep(ctx, source, step); step.IsKeyframe && protocol.GetCode(err) == protocol.CodeGone {
+			// The chain omits err, because a newer keyframe exists, which CodeGone would deny.
+			return fmt.Errorf("the keyframe of version %d expired during its download: %s", step.Version, err.Error())
+		} else if err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,8 @@ package model_test
 
 import (
 	"bytes"
+	"context"
+	"io"
 	"slices"
 	"testing"
 
@@ -9,6 +11,7 @@ import (
 
 	"sparsemerge/internal/client/model"
 	"sparsemerge/internal/format/codec"
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
 )
@@ -33,4 +36,26 @@ func TestPreviewIsValidOnlyWithTheWeightsOfItsManifest(t *testing.T) {
 			require.ErrorContains(t, err, "but its manifest states")
 		}
 	}
+}
+
+// expiringSource plans a keyframe that it no longer has.
+type expiringSource struct{ model.Source }
+
+func (expiringSource) GetPreviewStep(context.Context, protocol.RunID, *uint32) (protocol.PreviewStep, error) {
+	return protocol.PreviewStep{IsKeyframe: true, Version: 9, Blob: protocol.BlobReference{Size: 1}}, nil
+}
+
+func (expiringSource) GetManifest(context.Context, protocol.RunID, uint32) (protocol.Manifest, digest.Digest, error) {
+	return protocol.Manifest{Preview: protocol.Preview{Grids: weights.Grids{1}, Weights: digest.Digest{1}}}, digest.Digest{}, nil
+}
+
+func (expiringSource) OpenDownload(context.Context, protocol.RunID, protocol.BlobReference) (io.ReadCloser, error) {
+	return nil, protocol.NewRefusal(protocol.CodeGone, "request a plan")
+}
+
+// CodeGone would make the agent download the exact version.
+func TestExpiredKeyframeDoesNotMeanThatTheRunHasNoPreviews(t *testing.T) {
+	err := new(model.Model).SynchronizePreview(t.Context(), expiringSource{}, 0, 9)
+	require.ErrorContains(t, err, "expired during its download")
+	require.Empty(t, protocol.GetCode(err))
 }

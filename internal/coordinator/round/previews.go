@@ -3,6 +3,7 @@ package round
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"sparsemerge/internal/format/protocol"
 )
@@ -10,8 +11,9 @@ import (
 // journal/previews.md has the reasons for these values.
 const (
 	minimumKeyframeInterval = 4
-	// retainedKeyframeCount is the number of keyframes whose blobs are kept, with all later differences.
-	retainedKeyframeCount = 5
+	// These bound the number of keyframes whose blobs are kept, with all later differences.
+	minimumKeyframeCount = 5
+	maximumKeyframeCount = 16
 )
 
 // addPreview records the difference that leads to the newest version's preview, or that it has none.
@@ -39,13 +41,33 @@ func (r *Run) IsKeyframeDue() bool {
 		return false
 	}
 	keyframes := r.ListKeyframes()
-	return len(keyframes) == 0 || int(r.GetVersion()-keyframes[0].Version) >= max(minimumKeyframeInterval, r.Round.Descriptor.Plan.PartitionPeriod)
+	return len(keyframes) == 0 || int(r.GetVersion()-keyframes[0].Version) >= r.getKeyframeInterval()
+}
+
+func (r *Run) getKeyframeInterval() int {
+	return max(minimumKeyframeInterval, r.Round.Descriptor.Plan.PartitionPeriod)
+}
+
+// CountNeededKeyframes returns how many keyframes span twice the download of one on the slowest link. A new member then
+// completes its keyframe, and still finds the differences that lead on from it.
+func (r *Run) CountNeededKeyframes(transferTime time.Duration) int {
+	if r.Round == nil || len(r.RecentRoundTimes) == 0 {
+		return minimumKeyframeCount
+	}
+	var total time.Duration
+	for _, roundTime := range r.RecentRoundTimes {
+		total += roundTime
+	}
+	interval := total / time.Duration(len(r.RecentRoundTimes)) * time.Duration(r.getKeyframeInterval())
+	return int(min(max(2+2*transferTime/interval, minimumKeyframeCount), maximumKeyframeCount))
 }
 
 // AddKeyframe replicates a keyframe, and the differences to it from earlier ones.
 type AddKeyframe struct {
 	Run   protocol.RunID         `json:"run"`
 	Steps []protocol.PreviewStep `json:"steps"`
+	// RetainedCount is the result of CountNeededKeyframes.
+	RetainedCount int `json:"retained_count,omitzero"`
 }
 
 func (c *AddKeyframe) computeDecision(s *State, _ *Command) (decision, error) {
@@ -60,8 +82,9 @@ func (c *AddKeyframe) computeDecision(s *State, _ *Command) (decision, error) {
 	}
 	return newEffect(func(auditor) {
 		run.Retained.Previews = slices.Insert(run.Retained.Previews, index, c.Steps...)
-		if keyframes := run.ListKeyframes(); len(keyframes) >= retainedKeyframeCount {
-			oldest := keyframes[retainedKeyframeCount-1].Version
+		retainedCount := max(c.RetainedCount, minimumKeyframeCount)
+		if keyframes := run.ListKeyframes(); len(keyframes) >= retainedCount {
+			oldest := keyframes[retainedCount-1].Version
 			run.Retained.Previews = slices.DeleteFunc(run.Retained.Previews, func(step protocol.PreviewStep) bool { return step.Version < oldest })
 		}
 	}), nil

@@ -3,6 +3,7 @@ package round
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -84,4 +85,22 @@ func TestMemberWhoseLinkCarriesTwoThirdsOfEachDifferenceKeepsArriving(t *testing
 		}
 	}
 	require.LessOrEqual(t, smallestLag, uint32(12))
+}
+
+func TestKeyframesOutlastTwoDownloadsOnTheSlowestLink(t *testing.T) {
+	run := createPreviewedRun(t, 101)
+	run.RecentRoundTimes = []time.Duration{4 * time.Second, 6 * time.Second}
+	require.Equal(t, minimumKeyframeCount, run.CountNeededKeyframes(time.Second))
+	require.Equal(t, maximumKeyframeCount, run.CountNeededKeyframes(time.Hour))
+	oldest := run.ListKeyframes()[0]
+	for elapsed := time.Duration(0); elapsed < 220*time.Second+minimumKeyframeInterval*5*time.Second; elapsed += 5 * time.Second {
+		require.Contains(t, run.ListKeyframes(), oldest, "after %s", elapsed)
+		run.Manifests = append(run.Manifests, digest.Digest{})
+		if run.addPreview(&protocol.BlobReference{Size: 2}); run.IsKeyframeDue() {
+			command := &AddKeyframe{Steps: []protocol.PreviewStep{{IsKeyframe: true, Version: run.GetVersion()}}, RetainedCount: run.CountNeededKeyframes(110 * time.Second)}
+			decided, err := command.computeDecision(&State{Runs: []*Run{run}}, nil)
+			require.NoError(t, err)
+			decided.effect(nil)
+		}
+	}
 }
