@@ -1,4 +1,5 @@
 import argparse
+import csv
 import json
 import random
 import re
@@ -193,3 +194,59 @@ def test_names_get_pseudonyms_and_defined_terms_remain():
         r"The Licensee shall pay \2. Ms. \3 shall notify \2's counsel."
     )
     assert re.fullmatch(expected, result), result
+
+
+@pytest.mark.parametrize("delimiter", ",;\t|")
+def test_each_cell_of_a_list_is_redacted_whatever_the_other_cells_hold(tmp_path, delimiter):
+    notes = ["a@x.example; b@x.example", "one, two", "first\nsecond\nthird", 'the "old" name', "x | y", "4,750,000"]
+    for seed in range(200):
+        generator, names = random.Random(seed), ["Zanzibar Holdings", "Quixote, Inc.", "Tamarind"]
+        note_count, notes_of_list = generator.randrange(3), generator.sample(notes, generator.randint(1, 2))
+        rows = [
+            [name, *generator.choices(notes_of_list, k=note_count + seed % 2 * index)]
+            for index, name in enumerate(names)
+        ]
+        with (path := tmp_path / "terms.csv").open("w", newline="") as file:
+            csv.writer(file, delimiter=delimiter).writerows(row[::-1] if seed % 3 else row for row in rows)
+        redacted = redact_text(f"Section 4: {' and '.join(names)} pay 750.", read_terms(path))
+        assert re.fullmatch(r"Section 4: \[REDACTED] and \[REDACTED]\.? and \[REDACTED] pay 750\.", redacted), rows
+
+
+@pytest.mark.parametrize(
+    ("term", "encoding"),
+    [("Müller", "cp1252"), ("Müller", "mac_roman"), ("Møller", "cp850"), ("Łódź", "cp1250"), ("三菱商事", "cp932")],
+)
+def test_short_list_is_read_in_any_code_page(tmp_path, term, encoding):
+    (path := tmp_path / "terms.txt").write_bytes(f"Acme\r\n{term}\r\n".encode(encoding))
+    assert redact_text(f"Acme and {term} pay", read_terms(path)) == "[REDACTED] and [REDACTED] pay"
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        *("<Fifty Thousand> ($<50,000.00>) Dollars", "<one million three hundred thousand> ($<5,860,000>)"),
+        *(
+            "$<.3725> per unit",
+            "USD<.3725>",
+            "<.3725> cents",
+            "$            <875>",
+            "| $ | <875> |",
+            "-$<875>",
+            "$-<875>",
+        ),
+        *("USD <Seventeen Million>", "Rupees <Ten Lakh> Only", "Rs. <12,34,567>/-", "Euro <875>", "<875> US$"),
+        *("$<1.375> to <2.625> million", "between $<875> and <925>", "from <875> to <925> euros", "$<875>k-<925>k"),
+        *("<two and one-half million> dollars", "<half a million> dollars", "a <million> dollars", "<875>,- €"),
+        *("$<875> (<eight hundred seventy-five>)", "<Eight Hundred> (<800>) Dollars", "<875> million U.S. dollars"),
+        *("<Seventy-Five and 50/100> Dollars", "a <seventy>-dollar fee", "<875> kr", "<12,34,567>"),
+        *("$<875> and 30 days", "$<875> or 5% of the price"),
+        "Section 4.2 binds two parties for thirty (30) days",
+    ],
+)
+def test_no_part_of_an_amount_remains_and_the_rest_does(form):
+    parts = re.split("[<>]", f"It is {form} in all.")
+    result = pseudonymize_text("amounts", "".join(parts))
+    match = re.fullmatch(r"([\d.,]+)".join(map(re.escape, parts[::2])), result)
+    assert match and all(figure != original for figure, original in zip(match.groups(), parts[1::2], strict=True)), (
+        result
+    )

@@ -98,7 +98,7 @@ def run_review(arguments: argparse.Namespace) -> None:
 
 def _list_files(arguments: argparse.Namespace) -> None:
     paths, file_count = collections.defaultdict(list), 0
-    for contract in _iterate_contracts(arguments, arguments.approved):
+    for _, contract in _iterate_contracts(arguments, arguments.approved):
         file_count += 1
         if arguments.json:
             print(json.dumps(_describe_approval(_create_approval(contract))))
@@ -113,7 +113,7 @@ def _list_files(arguments: argparse.Namespace) -> None:
 
 def _show_files(arguments: argparse.Namespace) -> None:
     file_count = 0
-    for contract in _iterate_contracts(arguments, arguments.approved, repeats_files=True):
+    for _, contract in _iterate_contracts(arguments, arguments.approved, repeats_files=True):
         file_count += 1
         if arguments.json:
             fields = {"doubts": [doubt._asdict() for doubt in contract.doubts], "text": contract.text}
@@ -136,7 +136,19 @@ def _show_files(arguments: argparse.Namespace) -> None:
 
 def _approve_files(arguments: argparse.Namespace) -> None:
     """Approves a file only if --reason names all its reasons, so that one reason does not approve another."""
-    approvals = [_create_approval(contract) for contract in _iterate_contracts(arguments, is_approved=False)]
+    approvals, member_count = [], 0
+    selectors = [_compile_patterns(arguments, [pattern]) for pattern in arguments.patterns]
+    for path, contract in _iterate_contracts(arguments, is_approved=False):
+        # A pattern that selects a container approves only the container, and not the doubtful files in it.
+        is_member, member_path = is_container(path) and Path(contract.identifier) != path, Path(contract.identifier)
+        is_named = arguments.reason or arguments.key or any(item(member_path) and not item(path) for item in selectors)
+        if is_member and not is_named:
+            member_count += 1
+        else:
+            approvals.append(_create_approval(contract))
+    if member_count:
+        message = "%d doubtful files in archives or emails stay quarantined; approve each by its own path or --key"
+        logger.warning(message, member_count)
     complete = [item for item in approvals if set(item.reasons).issubset(arguments.reason or REASONS)]
     if len(complete) < len(approvals):
         logger.warning("%d files stay quarantined for another reason", len(approvals) - len(complete))
@@ -149,8 +161,8 @@ def _approve_files(arguments: argparse.Namespace) -> None:
 
 def _revoke_files(arguments: argparse.Namespace) -> None:
     """Also revokes the stored approvals of absent, changed and excluded files, without naming them."""
-    present = [_create_approval(contract) for contract in _iterate_contracts(arguments, is_approved=True)]
-    select_path = _compile_patterns(arguments)
+    present = [_create_approval(contract) for _, contract in _iterate_contracts(arguments, is_approved=True)]
+    select_path = _compile_patterns(arguments, arguments.patterns)
     stored = [item for item in load_approvals(arguments.directory) if select_path(Path(item.path))]
     if not (keys := {item.key for item in present + stored if _is_selected(arguments, item.key, item.reasons)}):
         raise SparsemergeError(_describe_mismatch("approved"))
@@ -161,12 +173,16 @@ def _revoke_files(arguments: argparse.Namespace) -> None:
 
 def _iterate_contracts(
     arguments: argparse.Namespace, is_approved: bool, repeats_files: bool = False
-) -> Iterator[Contract]:
-    """Yields a contract for each selected approval. No exclusion covers them.
+) -> Iterator[tuple[Path, Contract]]:
+    """Yields the file and a contract for each selected approval. No exclusion covers them.
 
     For the approval of a table or a container, that is its first contract, or each one with `repeats_files`.
     """
-    approved_keys, select_path, last_path = load_approved_keys(arguments.directory), _compile_patterns(arguments), None
+    approved_keys, select_path, last_path = (
+        load_approved_keys(arguments.directory),
+        _compile_patterns(arguments, arguments.patterns),
+        None,
+    )
 
     def select_file(path: Path) -> bool:
         may_select_member = any(path.name in pattern or {"*", "?"} & set(pattern) for pattern in arguments.patterns)
@@ -192,7 +208,7 @@ def _iterate_contracts(
                     and (contract.approval_key in approved_keys) == is_approved
                     and select_path(Path(contract.identifier))
                 ):
-                    yield contract
+                    yield path, contract
 
 
 @contextlib.contextmanager
@@ -220,10 +236,10 @@ def _is_selected(arguments: argparse.Namespace, key: str, reasons: tuple[str, ..
     return key.startswith(arguments.key) and not set(reasons).isdisjoint(arguments.reason or REASONS)
 
 
-def _compile_patterns(arguments: argparse.Namespace) -> Callable[[Path], bool]:
+def _compile_patterns(arguments: argparse.Namespace, patterns: Iterable[str]) -> Callable[[Path], bool]:
     """A pattern must match a whole path or a parent directory, so that a file's name selects no other file."""
     expressions = []
-    for pattern in arguments.patterns:
+    for pattern in patterns:
         is_literal = os.path.lexists(pattern)
         for path in [
             parse_location(pattern),

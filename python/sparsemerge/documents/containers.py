@@ -1,23 +1,21 @@
 """Lists the members of ZIP archives, and the body and the attachments of emails."""
 
-import codecs
 import contextlib
 import dataclasses
-import email.policy
-import email.utils
 import functools
 import os
 import stat
+import struct
 import zipfile
+import zlib
 from collections.abc import Callable, Iterator
-from email.message import Message
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-import webencodings
-
+from sparsemerge.documents.emails import parse_email
 from sparsemerge.documents.extraction import MEMBER_PATH_FIELD, Fields, Problem
 from sparsemerge.documents.listing import METADATA_DIRECTORY, METADATA_FILE, RETENTION_DIRECTORY
 from sparsemerge.documents.sources import MAXIMUM_CONTRACT_BYTES, MemberFilter, Source
+from sparsemerge.documents.spellings import list_decodings
 
 # The reason for quarantine, by suffix.
 CONTAINER_REASONS = {".zip": "archive", ".eml": "email"}
@@ -25,14 +23,18 @@ MAXIMUM_DEPTH = 4
 # At each depth, the members of a file may total the larger of these: a multiple of its size, and a number of bytes.
 MAXIMUM_EXPANSION_RATIO, MINIMUM_EXPANSION_LIMIT = 100, 64 << 20
 ENCRYPTION_FLAG, UTF_8_FLAG = 0x1, 0x800
-ADDRESS_HEADERS = ("from", "to", "cc", "bcc")
+UNICODE_PATH_FIELD = 0x7075
 
 
 class _Member(NamedTuple):
+    """Exclusions also match `raw_name`, whose bytes of an unknown encoding are surrogate escapes."""
+
     name: str
     size: int
     read_content: Callable[[], bytes]
+    raw_name: str
     fields: Fields = ()
+    omissions: tuple[tuple[str, str], ...] = ()
 
 
 def check_member(member: Source) -> Problem | None:
@@ -57,17 +59,20 @@ def iterate_members(source: Source, filter_member: MemberFilter) -> Iterator[Sou
             if not members:
                 yield source.create_problem("empty", "it has no files")
             for member in members:
-                yield _extract_member(source, member, limit * member.size // (total_size or 1), filter_member)
+                item = _extract_member(source, member, limit * member.size // (total_size or 1), filter_member)
+                if isinstance(item, Source):
+                    yield from (item.create_problem(kind, detail) for kind, detail in member.omissions)
+                yield from [item] if member.size or not member.omissions else []
     except Exception as error:
         yield source.describe_error(error)
 
 
 def _extract_member(parent: Source, member: _Member, limit: int, filter_member: MemberFilter) -> Source | Problem:
-    name = "/".join(part for part in member.name.replace("\\", "/").split("/") if part not in ("", ".", ".."))
-    names = (*parent.member_names, name or "unnamed")
-    # Without the suffixes, a pattern for a directory also matches the archive that was made of it.
-    parts = [os.path.realpath(parent.path), *names]
-    paths = {"/".join(parts), "/".join([*(part.rpartition(".")[0] for part in parts[:-1]), parts[-1]])}
+    names, paths = (*parent.member_names, _normalize_name(member.name)), set[str]()
+    for name in {member.name, *list_decodings(member.raw_name)}:
+        # Without the suffixes, a pattern for a directory also matches the archive that was made of it.
+        parts = [os.path.realpath(parent.path), *parent.member_names, _normalize_name(name)]
+        paths |= {"/".join(parts), "/".join([*(part.rpartition(".")[0] for part in parts[:-1]), parts[-1]])}
     fields = (*parent.fields, *member.fields, *((MEMBER_PATH_FIELD, path) for path in sorted(paths)))
     source = Source(parent.path, names, b"", fields, parent.approval, limit)
     try:
@@ -80,15 +85,36 @@ def _extract_member(parent: Source, member: _Member, limit: int, filter_member: 
         return source.describe_error(error)
 
 
+def _normalize_name(name: str) -> str:
+    return "/".join(part for part in name.replace("\\", "/").split("/") if part not in ("", ".", "..")) or "unnamed"
+
+
 def _list_archive(archive: zipfile.ZipFile) -> Iterator[_Member]:
     for entry in archive.infolist():
-        name = entry.filename.replace("\\", "/")
-        with contextlib.suppress(UnicodeError):  # macOS and Linux can write UTF-8 without its flag.
-            name = name if entry.flag_bits & UTF_8_FLAG else name.encode("cp437").decode()
-        *directories, base_name = name.split("/")
-        is_metadata = METADATA_FILE.match(base_name) or any(map(METADATA_DIRECTORY.match, directories))
-        if base_name and not is_metadata and not stat.S_ISLNK(entry.external_attr >> 16):
-            yield _Member(name, entry.file_size, functools.partial(_read_entry, archive, entry))
+        name, raw_name = _decode_entry_name(entry)
+        *directories, base_name = name.replace("\\", "/").split("/")
+        if not base_name or METADATA_FILE.match(base_name) or any(map(METADATA_DIRECTORY.match, directories)):
+            continue
+        if stat.S_ISLNK(entry.external_attr >> 16):
+            yield _Member(name, 0, bytes, raw_name, omissions=(("skipped", "it is a symbolic link"),))
+        else:
+            yield _Member(name, entry.file_size, functools.partial(_read_entry, archive, entry), raw_name)
+
+
+def _decode_entry_name(entry: zipfile.ZipInfo) -> tuple[str, str]:
+    """Returns the name and the raw name. Without the flag for UTF-8, it is in the code page of the writer's system."""
+    name = entry.orig_filename.partition("\0")[0]
+    if entry.flag_bits & UTF_8_FLAG:
+        return name, name
+    content, extra = name.encode("cp437"), entry.extra
+    with contextlib.suppress(UnicodeError):  # macOS and Linux can write UTF-8 without its flag.
+        name = content.decode()
+    while len(extra) >= 4:
+        kind, size = struct.unpack_from("<HH", extra)
+        if kind == UNICODE_PATH_FIELD and size > 5 and extra[4:9] == struct.pack("<BI", 1, zlib.crc32(content)):
+            name = extra[9 : 4 + size].decode(errors="replace")
+        extra = extra[4 + size :]
+    return name, content.decode("ascii", "surrogateescape")
 
 
 def _read_entry(archive: zipfile.ZipFile, entry: zipfile.ZipInfo) -> bytes:
@@ -102,45 +128,9 @@ def _read_entry(archive: zipfile.ZipFile, entry: zipfile.ZipInfo) -> bytes:
 
 
 def _list_email(source: Source) -> Iterator[_Member]:
-    """Prefers an HTML body, because its plain alternative does not show which text is struck or hidden."""
-    if source.get_size() > MAXIMUM_CONTRACT_BYTES:
+    if (content := source.read_content()) is None:
         raise ValueError(f"it exceeds {MAXIMUM_CONTRACT_BYTES >> 20} MiB; save its attachments")
-    with source.open_content() as file:
-        message = email.message_from_bytes(file.read().removeprefix(codecs.BOM_UTF8), policy=email.policy.default)
-    if not any(name in message for name in ("from", "date", "subject", "content-type")):
-        raise ValueError("it has no email headers")
-    fields: list[tuple[str, object]] = [(name, str(message.get(name, ""))) for name in ("subject", "keywords")]
-    fields += [(name, email.utils.getaddresses(message.get_all(name, []))) for name in ADDRESS_HEADERS]
-    parts = list(_iterate_parts(message))
-    bodies = [part for part in parts if not part.get_filename() and part.get_content_disposition() != "attachment"]
-    has_html = any(part.get_content_type() == "text/html" for part in bodies)
-    for part in parts:
-        content_type, name = part.get_content_type(), part.get_filename() or "attachment"
-        if content_type == "message/rfc822":
-            name = f"{name.removesuffix('.eml')}.eml"
-        elif part in bodies and content_type in ("text/html", "text/plain"):
-            if has_html and content_type == "text/plain":
-                continue
-            name = "body.html" if has_html else "body.txt"
-        yield _Member(name, len(content := _decode_part(part)), functools.partial(bytes, content), tuple(fields))
-
-
-def _iterate_parts(message: Any) -> Iterator[Message]:
-    """Does not enter an attached email."""
-    if message.get_content_maintype() == "multipart" and message.is_multipart():
-        for part in message.iter_parts():
-            yield from _iterate_parts(part)
-    else:
-        yield message
-
-
-def _decode_part(part: Any) -> bytes:
-    """Text in a declared encoding becomes UTF-8 with a byte order mark, which overrides a declaration in HTML."""
-    if part.is_multipart():
-        return b"".join(item.as_bytes() for item in part.get_payload())
-    content: bytes = part.get_payload(decode=True) or b""
-    if part.get_content_maintype() == "text" and not part.get_filename():
-        with contextlib.suppress(UnicodeError):
-            if (label := part.get_content_charset("us-ascii")) != "us-ascii" and (codec := webencodings.lookup(label)):
-                return str(content.decode(codec.codec_info.name)).encode("utf-8-sig")
-    return content
+    fields, parts = parse_email(content)
+    for raw_name, content, omissions in parts:
+        name, read_content = list_decodings(raw_name)[0], functools.partial(bytes, content)
+        yield _Member(name, len(content), read_content, raw_name, fields, tuple(omissions.items()))

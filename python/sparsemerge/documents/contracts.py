@@ -13,6 +13,7 @@ from typing import Any
 
 from sparsemerge.documents import storage
 from sparsemerge.documents.chat_records import encode_chat, parse_messages, remove_metadata
+from sparsemerge.documents.columns import TRAINED_FIELDS
 from sparsemerge.documents.containers import CONTAINER_REASONS, check_member, iterate_members
 from sparsemerge.documents.decoding import extract_decoded_text
 from sparsemerge.documents.extraction import Doubt, Extraction, Fields, Problem
@@ -23,13 +24,11 @@ from sparsemerge.documents.office import extract_office_text
 from sparsemerge.documents.pdf import extract_pdf_text
 from sparsemerge.documents.quarantine import Approval, check_quarantine, compute_approval_key
 from sparsemerge.documents.sources import MAXIMUM_CONTRACT_BYTES, MemberFilter, Source
-from sparsemerge.documents.tables import CONVERSATION_COLUMNS, JSON_LINES_SUFFIXES, TABLE_SUFFIXES, iterate_rows
+from sparsemerge.documents.tables import JSON_LINES_SUFFIXES, SIZE_PROBLEM, TABLE_SUFFIXES, is_missing, iterate_rows
 
 # The formats that need an approval, with its reason. A share has many such files that nobody means to train on.
 APPROVAL_REASONS = CONTAINER_REASONS | dict.fromkeys(TABLE_SUFFIXES, "table")
 RECORD_SUFFIXES = JSON_LINES_SUFFIXES + TABLE_SUFFIXES
-# Exclusions match all other fields.
-TRAINED_FIELDS = {"text", "prompt", "completion", "instruction", "input", "output", "history", *CONVERSATION_COLUMNS}
 SYMBOL_BULLET = "\uf0b7"  # Some writers omit its font.
 OFFICE_SUFFIXES = [".docx", ".docm", ".dotx", ".dotm", ".doc", ".dot", ".odt", ".ott", ".rtf", ".wpd"]
 EXTRACTORS: dict[str, Callable[[bytes, Path | None], Extraction]] = {
@@ -153,11 +152,10 @@ def _create_file_approval(source: Source) -> Approval | None:
 
 
 def _read_document(source: Source) -> Iterator[Contract | Problem]:
-    if source.get_size() > MAXIMUM_CONTRACT_BYTES:
-        yield source.create_problem("unreadable", f"it exceeds {MAXIMUM_CONTRACT_BYTES >> 20} MiB; split it")
+    if (content := source.read_content()) is None:
+        yield source.create_problem("unreadable", SIZE_PROBLEM)
         return
-    with source.open_content() as file:
-        content, (*_, suffix) = file.read(), source.location.lower().split(".")
+    *_, suffix = source.location.lower().split(".")
     extraction = EXTRACTORS[f".{suffix}"](content, None if source.member_names else source.path)
     yield from (source.create_problem(kind, detail) for kind, detail in extraction.omissions.items())
     if extraction.text or not extraction.omissions:
@@ -196,16 +194,17 @@ def _read_records(source: Source) -> Iterator[Contract | Problem]:
         if isinstance(row, Problem):
             yield row
             continue
-        location, cells = f"{source.location}:{row[0]}", row[1]
+        location, cells = f"{source.location}:{row.number}", row.cells
         if isinstance(cells, str):
             yield Problem(location, "unreadable", cells, fields=source.fields)
             continue
-        fields = (*source.fields, *(cell for cell in cells if cell[0] not in TRAINED_FIELDS))
+        fields = (*source.fields, *(cell for cell in row.alternative_cells + cells if cell[0] not in TRAINED_FIELDS))
         try:
-            objective, text = _encode_record(record := dict(cells))
-            names = {
-                key: str(record[key]) for key in ("id", "type", "label", "contract") if record.get(key) is not None
-            }
+            if _count_characters(record := dict(cells)) > MAXIMUM_CONTRACT_BYTES:
+                raise ValueError(SIZE_PROBLEM)
+            objective, text = _encode_record(record)
+            keys = (key for key in ("id", "type", "label", "contract") if not is_missing(record.get(key)))
+            names = {key: _format_name(record[key]) for key in keys}
             identifier, kind = names.get("id") or location, names.get("type", "")
             contract = Contract(text, identifier, kind, names.get("label"), objective, names.get("contract"))
             contract = dataclasses.replace(contract, file_approval=get_approval(), fields=fields, is_record=True)
@@ -216,6 +215,18 @@ def _read_records(source: Source) -> Iterator[Contract | Problem]:
             yield Problem(location, "unreadable", str(error), fields=fields)
     if row is None:
         yield source.create_problem("empty", "it has no records")
+
+
+def _count_characters(value: object) -> int:
+    if isinstance(value, dict | list):
+        return sum(map(_count_characters, value.values() if isinstance(value, dict) else value))
+    return len(value) if isinstance(value, str) else 0
+
+
+def _format_name(value: object) -> str:
+    """A table stores whole numbers as floats if one is missing. SQLite cannot store a surrogate escape."""
+    text = str(int(value) if isinstance(value, float) and value.is_integer() else value)
+    return text.encode(errors="backslashreplace").decode()
 
 
 def _encode_record(record: Any) -> tuple[str, str]:

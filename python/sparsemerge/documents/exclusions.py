@@ -7,16 +7,26 @@ import functools
 import os
 import re
 import secrets
-import unicodedata
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 
 from sparsemerge.documents.access_thread import record_access
 from sparsemerge.documents.extraction import MEMBER_PATH_FIELD, Fields
+from sparsemerge.documents.spellings import (
+    REPLACEMENT,
+    flatten_fields,
+    list_field_names,
+    list_field_values,
+    list_pattern_numbers,
+    list_spellings,
+    mask_non_ascii,
+)
 from sparsemerge.documents.storage import parse_location
 
 # A line with this prefix applies to paths alone.
 SKIP_PREFIX = "skip:"
+# Most fields of a table repeat a few short values.
+CACHED_FIELD_COUNT, MAXIMUM_CACHED_LENGTH = 1 << 14, 256
 
 
 @dataclasses.dataclass(eq=False)
@@ -77,6 +87,8 @@ class PathMatcher:
         self._any_expression = _compile_forms(all_forms)
         prefixes = {form[: match.end()] for form in all_forms for match in re.finditer("[/*?]", form)}
         self._prefix_expressions = [_compile_forms([prefix]) for prefix in prefixes]
+        self._field_expressions: dict[tuple[bool, bool], dict[Exclusion, re.Pattern[str]]] = {}
+        self._match_short_field = functools.lru_cache(CACHED_FIELD_COUNT)(self._match_field)
 
     def match_path(self, path: str, uses_current_root: bool = True) -> set[Exclusion]:
         """Returns the exclusions that match the end of `path`, from a component below one of their roots on."""
@@ -94,26 +106,37 @@ class PathMatcher:
         Those of --skip match only the path of a container's member.
         """
         matches = set[Exclusion]()
-        for name, value in _flatten_fields(fields) if self.forms else ():
-            if is_member := name == MEMBER_PATH_FIELD:
-                texts, pairs = self._list_texts(value, self._earlier_roots), set[str]()
-            else:
-                texts, pairs = (
-                    set(list_spellings(value := value.replace("\\", "/"))),
-                    set(list_spellings(f"{name}={value}")),
-                )
-            for item, expression in self._field_expressions.items():
-                if is_member or not item.is_skip:
-                    is_match = any(map(expression.match, texts | pairs if "=" in item.pattern else texts))
-                    matches.update([item] * is_match)
+        for name, value in flatten_fields(fields) if self.forms else ():
+            matches |= (self._match_short_field if len(value) <= MAXIMUM_CACHED_LENGTH else self._match_field)(
+                name, value
+            )
         return matches
 
-    @functools.cached_property
-    def _field_expressions(self) -> dict[Exclusion, re.Pattern[str]]:
-        expressions = {}
-        for exclusion, forms in self.forms.items():
-            forms = forms | {re.sub(" *= *", "=", form, count=1) for form in forms}
-            expressions[exclusion] = _compile_forms(form + end for form in forms for end in ("", "/*"))
+    def _match_field(self, name: str, value: str) -> set[Exclusion]:
+        if is_member := name == MEMBER_PATH_FIELD:
+            texts, pairs = self._list_texts(value, self._earlier_roots), set[str]()
+        else:
+            texts = list_field_values(value)
+            pairs = {f"{key}={text}" for key in list_field_names(name) for text in texts}
+        matches = set[Exclusion]()
+        for is_masked in {False, REPLACEMENT in value}:
+            if is_masked:
+                texts, pairs = texts | set(map(mask_non_ascii, texts)), pairs | set(map(mask_non_ascii, pairs))
+            for item, expression in self._compile_field_patterns(is_member, is_masked).items():
+                if any(map(expression.match, texts | pairs if "=" in item.pattern else texts)):
+                    matches.add(item)
+        return matches
+
+    def _compile_field_patterns(self, is_member: bool, is_masked: bool) -> dict[Exclusion, re.Pattern[str]]:
+        if (expressions := self._field_expressions.get((is_member, is_masked))) is None:
+            expressions = {}
+            for exclusion, forms in self.forms.items():
+                forms = forms | {re.sub(" *= *", "=", form, count=1) for form in forms}
+                forms = forms if is_member else forms.union(*map(list_pattern_numbers, forms))
+                forms = set(map(mask_non_ascii, forms)) if is_masked else forms
+                if is_member or not exclusion.is_skip:
+                    expressions[exclusion] = _compile_forms(form + end for form in forms for end in ("", "/*"))
+            self._field_expressions[is_member, is_masked] = expressions
         return expressions
 
     def list_partial_matches(self, directory: str) -> tuple[bool, ...]:
@@ -146,28 +169,9 @@ class PathMatcher:
         return {spelling for form in forms for spelling in list_spellings(form)}
 
 
-def _flatten_fields(fields: Iterable[tuple[str, object]]) -> Iterator[tuple[str, str]]:
-    """A nested value has the name of its innermost key. A table stores whole numbers as floats if one is missing."""
-    for name, value in fields:
-        if isinstance(value, dict):
-            yield from _flatten_fields(value.items())
-        elif isinstance(value, list | tuple):
-            yield from _flatten_fields((name, item) for item in value)
-        elif isinstance(value, float):
-            yield from [(name, str(int(value)))] if value.is_integer() else []
-        elif value is not None:
-            yield name, (value.decode(errors="replace") if isinstance(value, bytes) else str(value)).strip()
-
-
 def _compile_forms(forms: Iterable[str]) -> re.Pattern[str]:
     return compile_wildcards(prefix + form for form in forms for prefix in ("", "*/"))
 
 
 def _get_relative_path(path: str, root: str) -> str:
     return path[len(root) + 1 :] if path.startswith(f"{root}/") else os.path.relpath(path, root)
-
-
-def list_spellings(text: str) -> tuple[str, str]:
-    """The second one equates ß with ss, and ignores spaces around a name. The first keeps ß one character, for ?."""
-    folded = "/".join(map(str.strip, text.casefold().split("/")))
-    return unicodedata.normalize("NFC", text), unicodedata.normalize("NFC", folded)

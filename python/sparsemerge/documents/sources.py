@@ -1,10 +1,13 @@
 """What a reader reads: a file below --data, or a member of a container."""
 
+import contextlib
 import dataclasses
+import gzip
 import io
-from collections.abc import Callable
+import lzma
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
 
 from sparsemerge.documents import storage
 from sparsemerge.documents.extraction import Fields, Problem, describe_access_error
@@ -14,6 +17,7 @@ from sparsemerge.errors import SparsemergeError
 
 # Limits one document, one record or one member of a container, each of which is held in memory.
 MAXIMUM_CONTRACT_BYTES = 256 << 20
+GZIP_SIGNATURE, XZ_SIGNATURE = b"\x1f\x8b\x08", b"\xfd7zXZ\0"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -50,6 +54,26 @@ class Source:
     def open_content(self) -> IO[bytes]:
         """Returns a seekable file."""
         return io.BytesIO(self.content) if self.member_names else storage.open_file(self.path)
+
+    @contextlib.contextmanager
+    def open_decompressed(self) -> Iterator[Any]:
+        """Recognizes gzip and xz by content, because an object with a Content-Encoding has no such suffix."""
+        with self.open_content() as file:
+            signature = file.read(len(XZ_SIGNATURE))
+            file.seek(0)
+            if signature.startswith((GZIP_SIGNATURE, XZ_SIGNATURE)):
+                with lzma.open(file) if signature == XZ_SIGNATURE else gzip.open(file) as decompressed_file:
+                    yield decompressed_file
+            else:
+                yield file
+
+    def read_content(self) -> bytes | None:
+        """Returns the decompressed content, or None if it exceeds MAXIMUM_CONTRACT_BYTES."""
+        if self.get_size() > MAXIMUM_CONTRACT_BYTES:
+            return None
+        with self.open_decompressed() as file:
+            content: bytes = file.read(MAXIMUM_CONTRACT_BYTES + 1)
+        return content if len(content) <= MAXIMUM_CONTRACT_BYTES else None
 
     def create_problem(self, kind: str, detail: str, is_temporary: bool = False) -> Problem:
         """Returns a Problem of the whole source."""

@@ -14,15 +14,44 @@ from sparsemerge.redaction.redactor import Replacement
 SIGNIFICANT_DIGIT_COUNT = 3
 # As codes, these are mostly English words in capitals.
 AMBIGUOUS_CODES = {"ALL", "CUP", "PEN", "TOP"}
-FURTHER_CURRENCY_NAMES = ("cent", "cents", "dollar", "euro", "pence", "pound", "renminbi", "sterling")
+FURTHER_CURRENCY_NAMES = (
+    *("cent", "cents", "dollar", "euro", "pence", "penny", "pound", "renminbi", "sterling", "rupee", "paise"),
+    *("franc", "peso", "dirham", "riyal", "krona", "krone"),
+)
+FURTHER_CURRENCY_SIGNS = (
+    "RMB",
+    "NIS",
+    r"Rs\.?",
+    r"S?Fr\.",
+    r"[Kk]r\.?",
+    "z\u0142",
+    "K\u010d",
+    "[Uu]sd",
+    "[Ee]ur",
+    "[Gg]bp",
+)
 NUMBER_WORDS = (
     "one two three four five six seven eight nine ten eleven twelve thirteen fourteen fifteen sixteen seventeen "
-    "eighteen nineteen twenty thirty forty fifty sixty seventy eighty ninety"
+    "eighteen nineteen twenty thirty forty fourty fifty sixty seventy eighty ninety"
 )
-MULTIPLIER = r"(?i:hundred|thousand|million|billion|trillion|lakh|crore|mio|mn|mm|bn|[kmb])\b\.?"
-FIGURE = r"(?>\d+(?:[.,'\u2019]\d+|[ \xa0\u2009\u202f]\d{3}(?!\d))*)"
+SCALE_WORDS = "hundred|thousand|million|billion|trillion|lakh|lac|crore"
+FRACTION_WORDS = "half|halves|thirds?|quarters?|(?:four|fif|eigh|ten|hundred|thousand)ths?"
+MULTIPLIER = rf"(?i:(?:{SCALE_WORDS})s?|mio|mill?|mln|mrd|mn|mm|bn|cr|[kmb])\b\.?"
+# It can begin with its decimal point, and end with a fraction.
+FIGURE = (
+    r"(?>(?:\d+|(?<![\p{L}\d.])\.\d+|(?<=\p{Lu}{3})\.\d+)"
+    r"(?:[.,'\u2019]\d+|(?:,\s?|[ \xa0\u2009\u202f])\d{3}(?!\d))*(?:\s?[\xbc-\xbe]|[ -]\d/\d\b)?)"
+)
+RANGE_SEPARATOR = r"(?:\s?[-\u2013\u2014/]\s?|\s+(?i:[-\u2013\u2014]|to|and|or|through|up\s+to)\s+)"
+# In "$500 and 30 days" or "$500 to 12 Main Street", the second figure is no amount.
+OTHER_UNIT = (
+    r"\s*(?:%|(?i:percent|per\s+cent|(?:business|calendar|working)\s|(?:day|week|month|year|hour|share|unit)s?\b"
+    r"|(?:st|nd|rd|th)\b)|\p{Lu}\p{Ll}+\s+(?:\d{4}|Street|Road|Avenue)\b)"
+)
 # A table states its currency only once, so a figure with groups of thousands is an amount by itself.
-GROUPED_FIGURE = r"(?<![\d.,])\d{1,3}(?:(?:,\d{3})+(?:\.\d+)?|(?:\.\d{3}){2,}(?:,\d+)?)(?![.,]?\d)"
+GROUPED_FIGURE = (
+    r"(?<![\d.,])\d{1,3}(?:(?:(?:,\d\d)*(?:,\d{3})+|(?:['\u2019]\d{3})+)(?:\.\d+)?|(?:\.\d{3}){2,}(?:,\d+)?)(?![.,]?\d)"
+)
 
 
 class AmountPseudonymizer:
@@ -36,17 +65,31 @@ class AmountPseudonymizer:
         # Several singular names are ordinary words, such as "real".
         names = {numbers.get_currency_name(code, 2, "en").split()[-1] for code in codes} - {"marks"}
         names = {name for name in names if name.isalpha()} | set(FURTHER_CURRENCY_NAMES)
-        symbol = rf"(?:\p{{Sc}}|(?<!\p{{L}})(?:{'|'.join(sorted(codes - AMBIGUOUS_CODES))}|RMB|Rs\.?)(?!\p{{L}}))"
+        codes_and_signs = "|".join([*sorted(codes - AMBIGUOUS_CODES), *FURTHER_CURRENCY_SIGNS])
+        symbol = rf"(?:\p{{Sc}}|[\u5143\u5186]|(?<!\p{{L}})(?:{codes_and_signs})(?!\p{{L}}))"
         # Up to three capitalized words can precede the name, as in "United States dollars".
-        name = rf"(?:\p{{Lu}}[\p{{L}}.]*\s+){{0,3}}(?i:{'|'.join(sorted(names))})\b"
-        figures = rf"(?<figure>{FIGURE})(?:\s?[-\u2013]\s?(?<figure>{FIGURE}))?"
-        first_word = rf"(?i:{NUMBER_WORDS.replace(' ', '|')})\b"
-        words = rf"\b{first_word}(?:[-\s,]+(?:(?i:and)\s+)?(?:{first_word}|{MULTIPLIER}|(?i:\d\d|no)/100)){{0,30}}+"
+        bare_name = rf"(?i:{'|'.join(sorted(names))})\b"
+        name = rf"(?:\p{{Lu}}[\p{{L}}.]*\s+){{0,3}}{bare_name}"
+        qualified_symbol = rf"(?:\p{{Lu}}[\p{{Lu}}.]{{0,3}}\s?)?{symbol}"
+        currency = rf"(?:{qualified_symbol}|{name})"
+        figure, scale = rf"(?<figure>{FIGURE})", rf"(?:[\s-]{{0,3}}{MULTIPLIER})?"
+        first_word = rf"(?i:{NUMBER_WORDS.replace(' ', '|')}|{SCALE_WORDS}|half|quarter)\b"
+        next_word = rf"(?:{first_word}|(?i:{FRACTION_WORDS}|zero|point)\b|{MULTIPLIER}|(?i:\d\d?|no|xx)/100\w*)"
+        connector = r"[-\s,]+(?:(?i:and|&|to|or|of|an?)\s+){0,2}"
+        words = rf"(?<words>\b(?={first_word})(?<!\d[\s-]{{0,3}}){first_word}(?:{connector}{next_word}){{0,30}}+)"
+        same_figure = rf"(?=[^()]{{0,60}}\([^()\d]{{0,9}}?(?<same>{FIGURE})|)"
+        prefix = rf"(?:{symbol}|\b{bare_name})"
         self._expression = regex.compile(
-            rf"{symbol}[\s(]{{0,9}}{figures}"
-            rf"|(?<![\d.,]){figures}(?=\s{{0,3}}(?:{MULTIPLIER}\s+)?(?:{symbol}(?!\s?\d)|{name}))"
+            rf"(?:{symbol}[\s(\[:|*_~+\u2212-]*+|\b{bare_name}\ ?(?=\d|\.\d)(?!{FIGURE}{OTHER_UNIT})){figure}"
+            rf"(?:{scale}{RANGE_SEPARATOR}{figure}(?!{OTHER_UNIT}))*"
+            rf"|(?<![\d.,]){figure}(?:{scale}{RANGE_SEPARATOR}{figure})?"
+            rf"(?={scale}(?:[.,]-+)?\)?[\s-]*+(?:{qualified_symbol}(?!\s?\.?\d)|{name}))"
             rf"|(?<figure>{GROUPED_FIGURE})"
-            rf"|(?<words>{words})(?=\s+(?:{symbol}|{name}))(?=[^()]{{0,60}}\([^()\d]{{0,9}}(?<same>{FIGURE})|)"
+            rf"|{words}(?=[\s-]+{currency}|\s*\(\s*(?:{currency}|{FIGURE}{scale}\s*\)?\s*{currency})){same_figure}"
+            rf"|{prefix}[\s:(]*+{words}(?!{OTHER_UNIT}){same_figure}"
+            # The words can also repeat a figure, as in "$500 (five hundred)".
+            rf"|\((?<={prefix}\s*(?<same>{FIGURE}){scale}(?:/-)?\s*\(|\d\s*{prefix}\s*\()(?i:say|in\s+words)?[\s:]*{words}"
+            rf"(?!{OTHER_UNIT})"
         )
 
     def find_replacements(self, text: str) -> list[Replacement]:

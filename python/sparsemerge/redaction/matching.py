@@ -18,6 +18,7 @@ KEY_CHARACTER = regex.compile(r"[\p{L}\p{N}\p{M}--\N{MODIFIER LETTER APOSTROPHE}
 # In these scripts a word can end at any character.
 UNSPACED_CHARACTER = regex.compile(r"[&\p{Han}\p{Hiragana}\p{Katakana}\p{Hangul}\p{Line_Break=Complex_Context}]")
 WORD_SEPARATOR = regex.compile(r"(?<![-\N{HYPHEN}\N{SOFT HYPHEN}\s])\s")
+LEGAL_FORMS = r"inc|incorporated|corp|corporation|company|co|ltd|limited|l\.?l\.?[cp]|l\.?p|plc|gmbh|ag|s\.?a|[bn]\.?v"
 # The character classes. A word ends where the class changes, except from UPPERCASE to LOWERCASE.
 IGNORED, SEPARATOR, UNSPACED, DIGIT, UPPERCASE, LOWERCASE = range(6)
 

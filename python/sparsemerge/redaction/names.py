@@ -14,7 +14,7 @@ from faker import Faker
 from spellchecker import SpellChecker
 
 from sparsemerge.errors import SparsemergeError
-from sparsemerge.redaction.matching import Span, TermMatcher, compute_key
+from sparsemerge.redaction.matching import LEGAL_FORMS, Span, TermMatcher, compute_key
 from sparsemerge.redaction.redactor import Replacement
 
 logger = logging.getLogger(__name__)
@@ -28,7 +28,6 @@ MINIMUM_KEY_LENGTH = 3
 OCCURRENCE_LIMIT, CONTEXT_LENGTH = 2, 60
 CANDIDATE = regex.compile(r"\p{Lu}\w*(?:(?:[ &-]+|, (?=Inc|L))\p{Lu}\w*)*")
 CAPITALIZED_WORD = regex.compile(r"(?<=\p{Lu})\p{Lu}+")
-LEGAL_FORMS = r"inc|incorporated|corp|corporation|company|co|ltd|limited|l\.?l\.?[cp]|l\.?p|plc|gmbh|ag|s\.?a|[bn]\.?v"
 LEGAL_FORM = regex.compile(rf"(?i)(?:(?:^|[\s,]+)(?:{LEGAL_FORMS})\.?)+$")
 FOLLOWING_LEGAL_FORM = regex.compile(rf"[ ,]+(?=\p{{Lu}})(?i:{LEGAL_FORMS})\b")
 # The model splits a word at its punctuation, as in "Bon-Ton" and "2TheMart.com".

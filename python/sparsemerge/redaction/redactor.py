@@ -14,7 +14,7 @@ if TYPE_CHECKING:
 
 REDACTION_MARK = "[REDACTED]"
 # Increase it when the same settings give another text, so that every file is read again.
-RULES_VERSION = 1
+RULES_VERSION = 2
 # The values of these keys select a part of the chat template.
 STRUCTURAL_KEYS = {"role", "type", "weight"}
 # A template may render the values of these keys whole, so their own keys and STRUCTURAL_KEYS are text too.

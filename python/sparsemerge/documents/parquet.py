@@ -1,0 +1,92 @@
+"""Reads the rows of a Parquet file as the values that JSON Lines would hold."""
+
+import itertools
+import json
+import re
+import urllib.parse
+import uuid
+from collections.abc import Iterator
+from typing import Any
+
+import numpy
+
+from sparsemerge.documents.columns import Row
+from sparsemerge.documents.sources import Source
+from sparsemerge.errors import SparsemergeError
+
+PARQUET_BATCH_ROWS = 64
+ZERO_FRACTION = re.compile(r"\.0+(?!\d)")
+
+
+def read_parquet_rows(source: Source) -> Iterator[Row]:
+    """Raises SparsemergeError without pyarrow."""
+    try:
+        import pyarrow.parquet
+    except ModuleNotFoundError:
+        raise SparsemergeError('Parquet needs pyarrow; run `pip install "sparsemerge[parquet]"`') from None
+    # A partitioned data set has some columns only in the names of its directories.
+    pairs = re.findall(r"([^/=]+)=([^/]*)/", source.location)
+    partitions = tuple((name, urllib.parse.unquote(value)) for name, value in pairs)
+    with source.open_content() as file:
+        # The scan forks, so it must start no threads. Nanoseconds cannot express Spark's dates after the year 2262.
+        table = pyarrow.parquet.ParquetFile(
+            file, buffer_size=1 << 20, pre_buffer=False, coerce_int96_timestamp_unit="us"
+        )
+        numbers = itertools.count(1)
+        for batch in table.iter_batches(PARQUET_BATCH_ROWS, use_threads=False):
+            for values in zip(*map(_convert_array, batch.columns), strict=True):
+                yield Row(next(numbers), (*partitions, *zip(batch.schema.names, values, strict=True)))
+
+
+def _convert_array(array: Any) -> list[Any]:
+    """Unlike to_pylist, it cannot fail on a time that `datetime` lacks, or on a string that is not UTF-8."""
+    import pyarrow
+    from pyarrow import types
+
+    kind = array.type
+    if isinstance(kind, pyarrow.BaseExtensionType):
+        if kind.extension_name == "arrow.uuid":
+            return [value and str(uuid.UUID(bytes=value)) for value in array.storage.to_pylist()]
+        values = _convert_array(array.storage)
+        return list(map(_parse_json, values)) if kind.extension_name == "arrow.json" else values
+    if types.is_dictionary(kind):
+        return _convert_array(array.dictionary_decode())
+    if types.is_nested(kind):
+        is_valid = array.is_valid().to_pylist()
+        return [value if flag else None for value, flag in zip(_convert_nested(array), is_valid, strict=True)]
+    if types.is_duration(kind):
+        return [value if value is None else f"{value} {kind.unit}" for value in array.cast("int64").to_pylist()]
+    if types.is_temporal(kind):
+        try:
+            texts = array.cast("string")
+        except pyarrow.ArrowInvalid:  # This machine lacks its time zone.
+            texts = array.cast(pyarrow.timestamp(kind.unit)).cast("string")
+        return [text and ZERO_FRACTION.sub("", text) for text in texts.to_pylist()]
+    if types.is_float32(kind):  # As a double, 10452.002 would become 10452.001953125.
+        return [value and float(str(numpy.float32(value))) for value in array.to_pylist()]
+    if types.is_decimal(kind):
+        return [value if value is None else json.loads(f"{value:f}") for value in array.to_pylist()]
+    values = (array.cast("large_binary") if types.is_string(kind) or types.is_large_string(kind) else array).to_pylist()
+    return [value.decode(errors="surrogateescape") if isinstance(value, bytes) else value for value in values]
+
+
+def _convert_nested(array: Any) -> list[Any]:
+    """A struct has the fields of all rows, and null for those that its own row lacks."""
+    from pyarrow import types
+
+    if types.is_struct(array.type):
+        names, rows = [field.name for field in array.type], zip(*map(_convert_array, array.flatten()), strict=True)
+        return [{name: value for name, value in zip(names, row, strict=True) if value is not None} for row in rows]
+    if types.is_map(array.type):
+        key_name, item_name = array.type.key_field.name, array.type.item_field.name
+        entries = [(str(entry.get(key_name)), entry.get(item_name)) for entry in _convert_array(array.values)]
+        return [dict(entries[start:end]) for start, end in itertools.pairwise(array.offsets.to_pylist())]
+    items = iter(_convert_array(array.flatten()))
+    return [list(itertools.islice(items, len(value) if value.is_valid else 0)) for value in array]
+
+
+def _parse_json(text: str | None) -> object:
+    try:
+        return text and json.loads(text)
+    except (ValueError, RecursionError):
+        return text

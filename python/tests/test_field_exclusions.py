@@ -1,0 +1,105 @@
+"""A pattern withholds the same records in every format, however their fields are spelled or encoded."""
+
+import json
+import os
+import random
+import struct
+import unicodedata
+import zipfile
+import zlib
+from pathlib import Path
+
+import pytest
+from test_containers import create_archive
+from test_excluded_text import SECRET, write_text
+from test_exclusions import PUBLIC, enter_directory, scan_texts
+from test_tables import FORMATTERS, format_csv, read_items, run_review
+
+from sparsemerge.documents.contracts import Contract
+from sparsemerge.documents.exclusions import Exclusion, PathMatcher
+
+__all__ = ["enter_directory"]
+
+# A pattern, values that it matches, and a value of the same type that it does not match.
+CASES = [
+    ("client=Acme Corp", ["ACME  corp", "Acme\xa0Corp", "Acme\nCorp", " Acme\tCorp ", "Ac\u200bme Corp"], "Acme Corps"),
+    ("client=O'Neil-Roe", ["O\u2019Neil\u2013Roe", "Bolt; O'Neil-Roe", "O'Neil-Roe|Bolt"], "Neil-Roe"),
+    ("Müller*", [unicodedata.normalize("NFD", "Müller AG"), "MÜLLER", "M\ufffdller", "M\ufffd\ufffdller"], "Miller"),
+    ("client=Acme", [["Bolt", "Acme"], ["Acme"]], ["Bolt", "Acmes"]),
+    ("client=Acme", [{"name": "Acme"}], {"name": "Bolt"}),
+    ("client.name=Acme", [{"name": "Acme", "rival": "Bolt"}], {"name": "Bolt", "rival": "Acme"}),
+    ("client=10452.*", [10452.002, 10452.0], 20871.001),
+    ("client=010452.010", [10452.01], 10452.1),
+    ("client=10452", ["10452.0", "010452", "10,452", "1.0452E+04", '="10452"', "10452,00"], "10452.5"),
+    ("client=10452.002", ["10452,002", "10.452,002"], "10452002"),
+    ("client=00123", [123], 1230),
+    ("client=2024-05-01", ["2024-05-01 00:00:00", "2024-05-01T09:30:00Z"], "2024-05-11"),
+    ("client=*@acme.example", ["a@acme.example, b@bolt.example", "Ann <a@acme.example>"], "a@acme.example.org"),
+    ("client=https://acme.example/a", ["https://acme.example/a/b"], "https://acme.example/ab"),
+]
+
+
+def list_used_texts(name, content, pattern):
+    matcher = PathMatcher(Path("data"), [Exclusion(pattern)], [])
+    items = (item for item in read_items(name, content) if isinstance(item, Contract))
+    return [item.text for item in items if not matcher.match_fields(item.fields)]
+
+
+@pytest.mark.parametrize(("pattern", "values", "other_value"), CASES, ids=[case[0] for case in CASES])
+def test_pattern_withholds_the_same_records_in_every_format(pattern, values, other_value):
+    for seed in range(10):
+        generator = random.Random(seed)
+        clients = generator.sample([*values, other_value, other_value], len(values) + 2)
+        column = generator.choice(["client", "Client ", "meta.client"])
+        records = [{column: value, "text": f"Clause {index}"} for index, value in enumerate(clients)]
+        expected = [record["text"] for record in records if record[column] == other_value]
+        files = {f"a{suffix}": format_records(records) for suffix, format_records in FORMATTERS.items()}
+        files["a.tsv"] = format_csv(records, "\t").encode("utf-16")
+        files["nested.jsonl"] = "\n".join(json.dumps({"data": [item], "text": item["text"]}) for item in records)
+        for name, content in files.items():
+            assert list_used_texts(name, content, pattern) == expected, name
+            assert list_used_texts("a.zip", create_archive({name: content}), pattern) == expected, name
+
+
+LEGACY_NAMES = [
+    *(("Møller", "cp850"), ("Müller", "mac_roman"), ("Müller", "cp1252"), ("Łódź", "cp852"), ("Łódź", "cp1250")),
+    *(("Ромашка", "cp866"), ("表計算", "cp932"), ("华为", "gbk"), ("삼성", "cp949")),
+]
+
+
+@pytest.mark.parametrize(("client", "encoding"), LEGACY_NAMES)
+@pytest.mark.parametrize("other_text", [b"public", "public: déjà vu à Noël".encode()])
+def test_field_in_any_code_page_is_matched_or_refused(client, encoding, other_text):
+    content = b"client,text\nBolt," + other_text + b"\n" + client.encode(encoding) + b",secret\n"
+    assert "secret" not in list_used_texts("a.csv", content, f"client={client}")
+
+
+@pytest.mark.parametrize(("client", "encoding"), LEGACY_NAMES)
+def test_name_in_any_code_page_is_matched(client, encoding):
+    raw_name = client.encode(encoding)
+    content = create_archive({f"{'X' * len(raw_name)}/a.txt": "secret", "Bolt/a.txt": "public"})
+    assert list_used_texts("a.zip", content.replace(b"X" * len(raw_name), raw_name), client) == ["public"]
+    matcher = PathMatcher(Path("data"), [Exclusion(client)], [])
+    assert matcher.match_path(str(Path("data", os.fsdecode(raw_name)).resolve()))
+
+
+def test_unicode_path_field_names_a_member():
+    field = struct.pack("<BI", 1, zlib.crc32(b"_/a.txt")) + "Ø/a.txt".encode()
+    (entry := zipfile.ZipInfo("_/a.txt")).extra = struct.pack("<HH", 0x7075, len(field)) + field
+    assert [item.identifier for item in read_items("a.zip", create_archive({entry: "Rent"}))] == ["a.zip/Ø/a.txt"]
+
+
+def test_irregular_email_withholds_the_copies_of_its_text():
+    (path := Path("data/a.eml")).write_text(f"Cc: partner@\nFrom: a@acme.example\n\n{SECRET}")
+    write_text("data/copy.txt", SECRET)
+    assert scan_texts("from=*@acme.example", data=[path, Path("data")]) == PUBLIC
+
+
+@pytest.mark.parametrize("pattern", ["Deals/a.zip", "*.zip", "Deals", "*"])
+def test_approval_of_a_container_leaves_its_doubtful_member_quarantined(pattern):
+    Path("data/Deals").mkdir()
+    Path("data/Deals/a.zip").write_bytes(create_archive({"a.txt": "Rent", "b.md": "~~30~~ 45"}))
+    run_review("approve", pattern)
+    assert scan_texts() == PUBLIC | {"Rent"}
+    run_review("approve", pattern, "Deals/a.zip/*")
+    assert scan_texts() == PUBLIC | {"Rent", "~~30~~ 45"}
