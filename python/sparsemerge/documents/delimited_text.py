@@ -210,7 +210,8 @@ def _iterate_rows(
     with open_text() as file:
         lines, copies = itertools.tee(itertools.islice(_remove_marks(file), header.line_count, None))
         texts = lines if dialect.get("doublequote", True) else (SPARK_ESCAPE.sub(r"\1\1\2", line) for line in lines)
-        reader, line_count = csv.reader(texts, strict=True, **dialect | {"doublequote": True}), 0
+        options: dict[str, Any] = {**dialect, "doublequote": True}
+        reader, line_count = csv.reader(texts, strict=True, **options), 0
         for row in reader:
             yield row, list(itertools.islice(copies, reader.line_num - line_count))
             line_count = reader.line_num
