@@ -19,3 +19,12 @@ restarts of an upgrade.
 accepts a coordinator that has a quorum and reports `awaits_upgrade`.
 
 The upgrade needs only a majority to answer. A coordinator that returns with the earlier release stops at the first new entry, and says why.
+
+## Format 7
+
+Release 0.7.0 changes the rules of absences, retention and the result, so `legacy/format6` freezes the state machine of 0.6.0:
+3,200 lines, without its views and planning. The rules up to 0.5.0 borrow from that copy, and `round` has no version branch.
+Borrowing the unchanged operations from `round` would have saved lines, but every one is a method on the state's types, which changed.
+
+The 29 logs in `testdata/format6` were recorded by the state machine of 0.6.0 in its scenario tests, its operator tests and `bench`,
+and were chosen from 299 by coverage. They execute 91% of the frozen statements; all 299 replayed to identical snapshots.

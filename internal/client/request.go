@@ -97,6 +97,7 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 	}
 	var connectionTime time.Time
 	var handshakeTime atomic.Pointer[time.Time]
+	keepConnection := func() bool { return false }
 	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		// A dial continues after the attempt has got another connection, or has ended.
 		TLSHandshakeStart: func() {
@@ -109,7 +110,12 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 				c.silence.addSample(time.Since(*handshakeTime.Load()))
 			}
 		},
-		GotConn: func(httptrace.GotConnInfo) {
+		GotConn: func(info httptrace.GotConnInfo) {
+			// The transport would close it with a TLS alert, which waits up to 5 s behind the unsent part of a body.
+			if connection, isTLS := info.Conn.(*tls.Conn); isTLS && message.contentSize > 0 {
+				keepConnection()
+				keepConnection = context.AfterFunc(ctx, func() { _ = connection.NetConn().Close() })
+			}
 			connectionTime = time.Now()
 			hasConnection.Store(true)
 			// On a slow link, the first TLS record of a large response takes longer than the view of a search.
@@ -138,6 +144,7 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 		cancel(nil)
 		return nil, err
 	}
+	keepConnection()
 	timer.restartTimeout()
 	body := &watchedBody{ReadCloser: response.Body, ctx: ctx, timer: timer, onRead: onRead}
 	expectedStatus := http.StatusOK
@@ -175,7 +182,7 @@ func (c *Client) roundTrip(ctx context.Context, address string, message request)
 		return nil, err
 	}
 	if size := message.contentSize - message.uploadOffset; size > 0 {
-		httpRequest.Body, httpRequest.ContentLength = io.NopCloser(io.NewSectionReader(message.content, message.uploadOffset, size)), size
+		httpRequest.Body, httpRequest.ContentLength = openBody(ctx, message, size), size
 	}
 	if message.upload != nil {
 		httpRequest.Header.Set(protocol.HeaderUpload, message.upload.id)

@@ -59,9 +59,7 @@ func TestCheckComparesARestoredDirectoryWithTheMarkOfTheCluster(t *testing.T) {
 	m.writeMemberFile("exclusions.txt", "privileged\n")
 	cluster.createRun(nil)
 	m.startAgent()
-	m.waitForTask()
-	m.writeMemberFile("privacy-ledger.json", `{"format_version":1,"sequence":1}`)
-	m.trainRounds(1)
+	m.trainPrivateRound(1)
 	require.NoError(t, m.agent.StopProcess())
 	for _, name := range []string{"state.db", "privacy-ledger.json", "exclusions.txt"} {
 		require.NoError(t, os.Remove(filepath.Join(m.directory, name)))

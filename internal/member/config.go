@@ -170,7 +170,6 @@ func (c Config) newClient(key ed25519.PrivateKey, options clientOptions) (*clien
 	if err != nil {
 		return nil, err
 	}
-	httpClient.Transport = gatedTransport{httpClient.Transport}
 	storeKeys := func(keys protocol.KeyChain) error { return identity.StoreKeyChain(options.lockedDirectory, keys) }
 	if options.lockedDirectory == "" {
 		storeKeys = nil

@@ -36,7 +36,7 @@ var (
 
 const (
 	// stateFormatVersion covers the database and the tensor files. Version 1 has no logs, and one update per delta.
-	stateFormatVersion  = "4"
+	stateFormatVersion  = "5"
 	checksumPrefix      = `{"checksum":`
 	databaseLockTimeout = 30 * time.Second
 )
@@ -113,16 +113,20 @@ func readDatabase(directory string, read func(current *state, transaction *bbolt
 			return errors.New("the file is not a member's state database")
 		}
 		version := string(bucket.Get(formatKey))
-		if !slices.Contains([]string{"1", "2", "3", stateFormatVersion}, version) {
+		if !slices.Contains([]string{"1", "2", "3", "4", stateFormatVersion}, version) {
 			return fmt.Errorf("format_version is %q, but this release reads only 1 to %s", version, stateFormatVersion)
 		}
 		current, err := decodeState(bucket.Get(currentKey))
 		if err != nil {
 			return err
 		}
-		for _, run := range current.listRuns() {
+		for experiment, run := range current.listRuns() {
 			readUpdateContent(transaction, run.Update, currentKey)
 			readUpdateContent(transaction, run.SavedUpdate, savedKey)
+			if version == "4" { // It did not record an upload to a store.
+				run.ReleaseOutbox()
+				current.setRun(experiment, run)
+			}
 		}
 		run := &current.Run
 		if update := run.Update; update != nil && version == "1" {

@@ -1,11 +1,13 @@
 package member
 
 import (
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
 
 	"sparsemerge/internal/member/outbox"
 )
@@ -32,5 +34,19 @@ func TestFlippedBitNeverChangesTheState(t *testing.T) {
 		if actual, err := decodeState(damaged); err == nil {
 			require.Equal(t, expected, actual, "bit %d", index)
 		}
+	}
+}
+
+func TestOutboxOfFormat4MayHaveBeenSent(t *testing.T) {
+	directory, run := t.TempDir(), runState{Account: outbox.Account{Update: &outbox.Update{Round: 3}, IsOutboxUnsent: true}}
+	require.NoError(t, createDatabase(directory, state{Run: run, Experiments: map[string]runState{"trial": run}}))
+	for version, expected := range map[string]bool{"4": false, stateFormatVersion: true} {
+		require.NoError(t, runTransaction(filepath.Join(directory, databaseFileName), true, func(transaction *bbolt.Tx) error {
+			return transaction.Bucket(stateBucket).Put(formatKey, []byte(version))
+		}))
+		current, err := readState(directory)
+		require.NoError(t, err)
+		require.Equal(t, expected, current.Run.IsOutboxUnsent, version)
+		require.Equal(t, expected, current.Experiments["trial"].IsOutboxUnsent, version)
 	}
 }

@@ -160,9 +160,12 @@ func (d *deltaReceiver) acceptDelta(request DeltaRequest) error {
 		return protocol.NewRefusal(protocol.CodeConflict, "no open task has run_id %s, round %d and sequence %d (accepted_sequence is %d); get a new task",
 			request.Run, request.Round, request.Sequence, run.AcceptedSequence)
 	}
-	privacySequence, err := checkPrivacyLedger(d.store.directory, d.store.getState(), &task.Descriptor)
+	privacySequence, err := checkPrivacyLedger(d.store.directory, d.store.getState(), task)
 	if err != nil {
 		return err
+	}
+	if privacySequence > 0 { // The time of a private step depends on the sampled contracts.
+		request.StepSeconds = 0
 	}
 	delta, err := openDelta(d.store.getPath(run, kindDelta, task.Sequence), run.ParameterCount, request.Scale > 0)
 	if err != nil {

@@ -107,3 +107,45 @@ func TestOwnBudgetIsEnforcedFromTheMomentItIsStored(t *testing.T) {
 	m.writeMemberFile("privacy-ledger.json", ownBudgetLedger)
 	m.waitForTask()
 }
+
+// A private trainer dies between its entry and its delta, and one without privacy gets the same task.
+func TestUnusedLedgerEntryAdmitsNoDeltaOfTheNextTrainer(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(nil)
+	m.writePrivacyLedger(0)
+	m.startAgent()
+	m.writePrivacyEntry(1, m.waitForTask())
+	task := m.waitForTask()
+	m.agent.KillProcess()
+	m.startAgent()
+	m.waitForStatus("the agent has a view", func(status member.Status) bool { return status.MemberState != "" })
+	m.writeDelta(task, 0)
+	require.ErrorContains(t, m.trainer.SubmitDelta(t.Context(), task, 1), "has no entry for the delta")
+	m.trainPrivateRound(2)
+}
+
+func TestTrainingAfterADeltaIsNotCarriedAcrossADiscard(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	m.trainer.Mode = member.ModePipelined
+	cluster.createRun(nil)
+	m.startAgent()
+	task := m.waitForTask()
+	m.submitDelta(task)
+	m.waitForStatus("the update is saved", func(status member.Status) bool { return status.LastSavedRound == task.Round })
+	m.writeMemberFile("exclusions.txt", "acme\n")
+	task, err := m.trainer.GetTask(t.Context(), task.ID)
+	require.NoError(t, err)
+	m.writeDelta(task, 0)
+	require.Equal(t, protocol.CodeConflict, protocol.GetCode(m.trainer.SubmitDelta(t.Context(), task, 1)))
+	_, err = m.trainer.GetTask(t.Context(), task.ID)
+	require.Equal(t, protocol.CodeConflict, protocol.GetCode(err))
+	task = m.waitForTask()
+	m.submitDelta(task)
+	task, err = m.trainer.GetTask(t.Context(), task.ID)
+	require.NoError(t, err)
+	m.submitDelta(task)
+}

@@ -3,9 +3,6 @@ package member
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/hmac"
-	"crypto/sha256"
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -73,13 +70,22 @@ func (h *exclusionHistory) countAddition() {
 	h.AddedCount, h.DiscardEpoch = max(h.AddedCount, h.AddedCount+1), h.DiscardEpoch+1 // A stolen key can store the largest count.
 }
 
+// namedPattern is a line of exclusionsFileName.
+type namedPattern struct {
+	pattern digest.Digest
+	// line differs for each further line of a pattern, so that an old copy cannot lift a pattern that was added again.
+	line digest.Digest
+	// isLifted is true if no line applies the pattern.
+	isLifted bool
+}
+
 // exclusionFile is the content of exclusionsFileName.
 type exclusionFile struct {
 	path      string
 	isMissing bool
-	// patterns has the digests of those that apply, and namedPatterns also of the lifted ones, in the file's order.
-	// A further line for a pattern has its own digest there, so that an old copy cannot lift a pattern that was added again.
-	patterns, namedPatterns []digest.Digest
+	// patterns has the digests of those that apply, and namedPatterns also the lifted ones, in the file's order.
+	patterns      []digest.Digest
+	namedPatterns []namedPattern
 	// knownDigests has the digest of each named pattern, and of the untrimmed lines, which releases before 0.5.0 stored.
 	knownDigests map[digest.Digest]bool
 	codes        []string
@@ -94,7 +100,7 @@ func readExclusionFile(directory string) (*exclusionFile, error) {
 	if bytes.IndexByte(content, 0) >= 0 {
 		return nil, protocol.NewRefusal(protocol.CodeMalformed, "%s contains NUL characters; save it as UTF-8", file.path)
 	}
-	lineCounts := map[digest.Digest]int{}
+	lineCounts, isApplied := map[digest.Digest]int{}, map[digest.Digest]bool{}
 	for line := range strings.FieldsFuncSeq(string(content), func(character rune) bool { return character == '\n' || character == '\r' }) {
 		text := strings.TrimSpace(strings.TrimPrefix(line, "\ufeff"))
 		if code, isCode := strings.CutPrefix(text, confirmedPrefix); isCode || text == "" {
@@ -104,14 +110,17 @@ func readExclusionFile(directory string) (*exclusionFile, error) {
 		pattern, isLifted := strings.CutPrefix(text, liftedPrefix)
 		patternDigest := digest.ComputeSHA256([]byte(strings.TrimSpace(pattern)))
 		if !isLifted {
-			file.patterns = append(file.patterns, patternDigest)
+			file.patterns, isApplied[patternDigest] = append(file.patterns, patternDigest), true
 		}
 		lineDigest := patternDigest
 		if lineCounts[patternDigest]++; lineCounts[patternDigest] > 1 {
 			lineDigest = digest.ComputeSHA256(fmt.Appendf(nil, "%s\n%d", patternDigest, lineCounts[patternDigest]))
 		}
-		file.namedPatterns = append(file.namedPatterns, lineDigest)
+		file.namedPatterns = append(file.namedPatterns, namedPattern{pattern: patternDigest, line: lineDigest})
 		file.knownDigests[patternDigest], file.knownDigests[digest.ComputeSHA256([]byte(line))] = true, true
+	}
+	for index, named := range file.namedPatterns {
+		file.namedPatterns[index].isLifted = !isApplied[named.pattern]
 	}
 	return file, nil
 }
@@ -168,7 +177,10 @@ func compareRestrictions(directory string, current *state, key ed25519.PrivateKe
 		}
 	}
 	history.PatternDigests = slices.Concat(file.patterns, lostDigests)
-	namedPatterns := slices.Concat(file.namedPatterns, lostDigests)
+	namedPatterns := file.namedPatterns
+	for _, lost := range lostDigests {
+		namedPatterns = append(namedPatterns, namedPattern{pattern: lost, line: lost})
+	}
 
 	// A mark of a release before 0.5.0 has no tag, and only its count reveals a lost pattern.
 	if history.IsTagUnverified || history.AddedCount < current.ExclusionCount {
@@ -182,7 +194,11 @@ func compareRestrictions(directory string, current *state, key ed25519.PrivateKe
 		history.IsTagUnverified, history.AddedCount = false, max(history.AddedCount, current.ExclusionCount)
 	}
 	if key != nil && history.AddedCount > 0 {
-		result.tag = computeTag(key, sumDigests(namedPatterns), history)
+		var sums patternSums
+		for _, named := range namedPatterns {
+			sums.addPattern(named)
+		}
+		result.tag = sums.computeTag(key, history)
 	}
 	return result, nil
 }
@@ -194,31 +210,4 @@ func checkExclusions(directory string, current *state) (exclusionHistory, error)
 		return exclusionHistory{}, err
 	}
 	return result.history, result.loss
-}
-
-// sumDigests identifies a set of digests, in any order.
-func sumDigests(digests []digest.Digest) (sum digest.Digest) {
-	for _, item := range digests {
-		subtle.XORBytes(sum[:], sum[:], item[:])
-	}
-	return sum
-}
-
-// computeTag is keyed, so that the cluster cannot test a guess of the patterns.
-func computeTag(key ed25519.PrivateKey, patternSum digest.Digest, history *exclusionHistory) digest.Digest {
-	mac := hmac.New(sha256.New, key.Seed())
-	mac.Write(fmt.Appendf(nil, "sparsemerge restriction tag 1 %s %t %g %g", patternSum, history.HasOwnBudget, history.Budget.Epsilon, history.Budget.Delta))
-	return digest.Digest(mac.Sum(nil))
-}
-
-// includesTag reports whether the restrictions are those of history.Tag, apart from later patterns and an added budget.
-func includesTag(key ed25519.PrivateKey, patterns []digest.Digest, history *exclusionHistory) bool {
-	var sum digest.Digest
-	for _, pattern := range slices.Concat([]digest.Digest{{}}, patterns) {
-		subtle.XORBytes(sum[:], sum[:], pattern[:])
-		if computeTag(key, sum, history) == history.Tag || computeTag(key, sum, new(exclusionHistory)) == history.Tag {
-			return true
-		}
-	}
-	return false
 }

@@ -65,10 +65,17 @@ func TestRestoredDirectoryRefusesToTrainWithoutItsNewestExclusions(t *testing.T)
 
 func TestRestoredDirectoryDoesNotLiftAPatternThatWasAddedAgain(t *testing.T) {
 	t.Parallel()
+	for name, addedAgain := range map[string]string{"further line": "lifted: acme\nacme\n", "same line": "acme\n"} {
+		t.Run(name, func(t *testing.T) { checkPatternStaysAdded(t, addedAgain) })
+	}
+}
+
+func checkPatternStaysAdded(t *testing.T, addedAgain string) {
+	t.Parallel()
 	cluster := startCluster(t)
 	m := cluster.joinMember("firm", "")
 	cluster.createRun(nil)
-	const lifted, addedAgain = "lifted: acme\n", "lifted: acme\nacme\n"
+	const lifted = "lifted: acme\n"
 	oldCopies := map[string]string{}
 	for _, content := range []string{"acme\n", lifted, addedAgain} {
 		m.writeMemberFile("exclusions.txt", content)

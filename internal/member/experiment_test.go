@@ -134,13 +134,14 @@ func TestRestoredDirectoryLosesTheResidualOfEveryRun(t *testing.T) {
 func TestEntryOfOneRunInThePrivacyLedgerAdmitsNoDeltaOfAnother(t *testing.T) {
 	t.Parallel()
 	production, trial, _ := startTwoRuns(t)
-	ledger := fmt.Sprintf(`{"format_version": 4, "budget_source": "member", "sequence": 1, "runs": {"%s": {"last_round": 1}}}`, trial.cluster.run)
-	require.NoError(t, os.WriteFile(filepath.Join(trial.directory, "privacy-ledger.json"), []byte(ledger), 0o600))
+	trial.writeMemberFile("privacy-ledger.json", ownBudgetLedger)
 	trial.waitForTask()
-	task := production.waitForTask()
+	task, trialTask := production.waitForTask(), trial.waitForTask()
+	trial.writeMemberFile("privacy-ledger.json",
+		fmt.Sprintf(`{"format_version": 4, "budget_source": "member", "sequence": 1, "runs": {"%s": {"last_round": 1}}}`, trial.cluster.run))
 	production.writeDelta(task, 0)
 	require.ErrorContains(t, production.trainer.SubmitDelta(t.Context(), task, 1), "has no entry for the delta")
-	trial.trainRounds(1)
+	trial.trainTask(trialTask)
 }
 
 func TestFirstRunLimitsAnExperiment(t *testing.T) {

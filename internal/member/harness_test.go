@@ -85,7 +85,13 @@ type testCluster struct {
 }
 
 func startCluster(t testing.TB) *testCluster {
-	return &testCluster{Cluster: clustertest.StartCluster(t, 3, 1), t: t, parameterCount: testParameterCount}
+	return startClusterWithStores(t, 0)
+}
+
+func startClusterWithStores(t testing.TB, storeCount int) *testCluster {
+	cluster := clustertest.CreateClusterWithOptions(t, localcluster.Options{CoordinatorCount: 3, AggregatorCount: 1, StoreCount: storeCount})
+	clustertest.StartNodes(t, cluster)
+	return &testCluster{Cluster: cluster, t: t, parameterCount: testParameterCount}
 }
 
 // createRun starts a run that waits for every member and retains every update.
@@ -295,11 +301,15 @@ func (m *testMember) repeatDelta(task *member.Task) {
 func (m *testMember) trainRounds(roundCount int) {
 	m.t.Helper()
 	for range roundCount {
-		task := m.waitForTask()
-		m.checkVersion(task)
-		m.submitDelta(task)
-		m.waitForStatus("the update is saved", func(status member.Status) bool { return status.LastSavedRound == task.Round })
+		m.trainTask(m.waitForTask())
 	}
+}
+
+func (m *testMember) trainTask(task *member.Task) {
+	m.t.Helper()
+	m.checkVersion(task)
+	m.submitDelta(task)
+	m.waitForStatus("the update is saved", func(status member.Status) bool { return status.LastSavedRound == task.Round })
 }
 
 func (m *testMember) getPartitioning() *codec.Partitioning {

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 
@@ -14,10 +15,14 @@ type link struct {
 	bytesSent, bytesReceived atomic.Int64
 }
 
+// dialCounted returns a connection whose close, also at the exit of the process, discards what the kernel has not delivered.
 func (l *link) dialCounted(ctx context.Context, network, address string) (net.Conn, error) {
 	connection, err := tcp.Dial(ctx, network, address)
 	if err != nil {
 		return nil, err
+	}
+	if err := connection.(*net.TCPConn).SetLinger(0); err != nil {
+		return nil, errors.Join(err, connection.Close())
 	}
 	return &countedConnection{Conn: l.limiter.LimitConnection(connection), link: l}, nil
 }

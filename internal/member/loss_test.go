@@ -104,6 +104,10 @@ func TestRecomputableFilesAreRebuiltWithoutLoss(t *testing.T) {
 	cluster.createRun(nil)
 	m.startAgent()
 	m.trainRounds(2)
+	waitUntil(t, "a keyframe exists, without which the exact version replaces the preview", func() bool {
+		_, err := cluster.Operator.Client.GetPreviewStep(t.Context(), cluster.run, nil)
+		return err == nil
+	})
 	for _, damage := range []func(path string){
 		func(path string) { corruptFile(t, path) },
 		func(path string) { require.NoError(t, os.Truncate(path, 0)) },

@@ -119,20 +119,33 @@ func (p *PrivacyStatus) isAlwaysRequired() bool {
 	return p != nil && (p.IsLost || p.BudgetSource != budgetSourceRuns)
 }
 
-// checkPrivacyLedger returns the sequence to commit with a new delta. Every private delta needs a new entry in the
-// ledger, so a trainer without privacy cannot release anything.
-func checkPrivacyLedger(directory string, current *state, round *protocol.Descriptor) (sequence uint64, err error) {
-	privacy := readPrivacyStatus(directory, current)
-	if privacy == nil || (!privacy.isAlwaysRequired() && !round.Privacy.IsRequired()) {
+// getSequence returns 0 if p is nil.
+func (p *PrivacyStatus) getSequence() uint64 {
+	if p == nil {
+		return 0
+	}
+	return p.Sequence
+}
+
+// isPrivateIn reports whether the member may send only private deltas in round. p may be nil.
+func (p *PrivacyStatus) isPrivateIn(round *protocol.Descriptor) bool {
+	return p.isAlwaysRequired() || round.Privacy.IsRequired()
+}
+
+// checkPrivacyLedger returns the sequence to commit with the delta of task, or 0 if the delta need not be private. A private
+// delta needs an entry for its run and round that was written after its trainer got the task, so a trainer without privacy
+// cannot use the entry of its predecessor.
+func checkPrivacyLedger(directory string, current *state, task *issuedTask) (sequence uint64, err error) {
+	privacy, round := readPrivacyStatus(directory, current), &task.Descriptor
+	if !privacy.isPrivateIn(round) {
 		return 0, nil
 	}
 	if err := privacy.checkCompleteness(); err != nil {
 		return 0, err
 	}
-	// The new entry could be that of another run's trainer.
-	isOtherRun := len(current.Experiments) > 0 && privacy.runs[round.Run.String()].LastRound < round.Round
-	if privacy.Sequence == current.getLedgerSequence() || isOtherRun {
-		return 0, protocol.NewRefusal(protocol.CodeMalformed, "this member has a privacy budget, but %s has no entry for the delta", privacyLedgerFileName)
+	if privacy.getSequence() <= max(current.getLedgerSequence(), task.LedgerSequence) || privacy.runs[round.Run.String()].LastRound != round.Round {
+		return 0, protocol.NewRefusal(protocol.CodeMalformed, "this member or run has a privacy budget, but %s has no entry for the delta: "+
+			"expected one for round %d of run %s, written after the task was issued", privacyLedgerFileName, round.Round, round.Run)
 	}
 	return privacy.Sequence + current.ForeignPrivacyCount, nil
 }

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,31 +12,41 @@ import (
 )
 
 func TestDeltaNeedsANewPrivacyLedgerEntry(t *testing.T) {
+	const round = 7
+	run := protocol.NewRunID()
+	formatLedger := func(fields string, entryRun protocol.RunID, entryRound int) string {
+		return fmt.Sprintf(`{%s,"runs":{"%s":{"last_round":%d}}}`, fields, entryRun, entryRound)
+	}
+	withEntry := func(fields string) string { return formatLedger(fields, run, round) }
 	for name, test := range map[string]struct {
-		content                            string
-		recordedSequence, expectedSequence uint64
-		isRunPrivate, isRefused, isLost    bool
+		content                                          string
+		recordedSequence, taskSequence, expectedSequence uint64
+		isRunPrivate, isRefused, isLost                  bool
 	}{
 		"never private":                    {},
-		"first entry":                      {content: `{"format_version":1,"sequence":1}`, expectedSequence: 1},
-		"after a crash":                    {content: `{"format_version":1,"sequence":5}`, recordedSequence: 3, expectedSequence: 5},
-		"no new entry":                     {content: `{"format_version":1,"sequence":3}`, recordedSequence: 3, isRefused: true},
+		"first entry":                      {content: withEntry(`"format_version":1,"sequence":1`), expectedSequence: 1},
+		"after a crash":                    {content: withEntry(`"format_version":1,"sequence":5`), recordedSequence: 3, taskSequence: 4, expectedSequence: 5},
+		"no new entry":                     {content: withEntry(`"format_version":1,"sequence":3`), recordedSequence: 3, isRefused: true},
+		"entry before the task":            {content: withEntry(`"format_version":1,"sequence":4`), recordedSequence: 3, taskSequence: 4, isRefused: true},
+		"entry of an earlier round":        {content: formatLedger(`"format_version":1,"sequence":1`, run, round-1), isRefused: true},
+		"entry of another run":             {content: formatLedger(`"format_version":1,"sequence":1`, protocol.NewRunID(), round), isRefused: true},
+		"private run without a ledger":     {isRunPrivate: true, isRefused: true},
 		"deleted":                          {recordedSequence: 3, isRefused: true, isLost: true},
-		"rolled back":                      {content: `{"format_version":1,"sequence":2}`, recordedSequence: 3, isRefused: true, isLost: true},
-		"incomplete":                       {content: `{"format_version":1,"sequence":4,"is_incomplete":true}`, isRefused: true, isLost: true},
-		"ordinary run after a private one": {content: `{"format_version":2,"sequence":3,"budget_source":"runs"}`, recordedSequence: 3},
-		"second private run":               {content: `{"format_version":2,"sequence":3,"budget_source":"runs"}`, recordedSequence: 3, isRunPrivate: true, isRefused: true},
+		"rolled back":                      {content: withEntry(`"format_version":1,"sequence":2`), recordedSequence: 3, isRefused: true, isLost: true},
+		"incomplete":                       {content: withEntry(`"format_version":1,"sequence":4,"is_incomplete":true`), isRefused: true, isLost: true},
+		"ordinary run after a private one": {content: withEntry(`"format_version":2,"sequence":3,"budget_source":"runs"`), recordedSequence: 3},
+		"second private run":               {content: withEntry(`"format_version":2,"sequence":3,"budget_source":"runs"`), recordedSequence: 3, isRunPrivate: true, isRefused: true},
 		"truncated":                        {content: `{"format_version":1,`, isRefused: true, isLost: true},
 	} {
 		directory, current := t.TempDir(), &state{PrivacySequence: test.recordedSequence}
 		if test.content != "" {
 			require.NoError(t, os.WriteFile(filepath.Join(directory, privacyLedgerFileName), []byte(test.content), 0o600))
 		}
-		var runPrivacy protocol.Privacy
+		task := &issuedTask{Descriptor: protocol.Descriptor{Run: run, Round: round}, LedgerSequence: test.taskSequence}
 		if test.isRunPrivate {
-			runPrivacy.Epsilon = 8
+			task.Descriptor.Privacy.Epsilon = 8
 		}
-		sequence, err := checkPrivacyLedger(directory, current, &protocol.Descriptor{Privacy: runPrivacy})
+		sequence, err := checkPrivacyLedger(directory, current, task)
 		require.Equal(t, test.isRefused, err != nil, name)
 		require.Equal(t, test.expectedSequence, sequence, name)
 		status := readPrivacyStatus(directory, current)

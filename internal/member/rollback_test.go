@@ -168,8 +168,21 @@ func TestLossIsReportedBeforeTheAgentEntersTheNextRun(t *testing.T) {
 	require.Equal(t, 1, cluster.countAuditRecords(protocol.EventStateLoss, "firm"))
 }
 
+// writePrivacyLedger writes a ledger without an entry for any task.
 func (m *testMember) writePrivacyLedger(sequence int) {
-	fields := fmt.Sprintf(`"format_version": 1, "sequence": %d`, sequence)
+	m.writePrivacyEntry(sequence, new(member.Task))
+}
+
+// trainPrivateRound is trainRounds(1) with the ledger entry of the given sequence.
+func (m *testMember) trainPrivateRound(sequence int) {
+	m.t.Helper()
+	task := m.waitForTask()
+	m.writePrivacyEntry(sequence, task)
+	m.trainTask(task)
+}
+
+func (m *testMember) writePrivacyEntry(sequence int, task *member.Task) {
+	fields := fmt.Sprintf(`"format_version": 1, "runs": {"%s": {"last_round": %d}}, "sequence": %d`, task.Run, task.Round, sequence)
 	content := fmt.Appendf(nil, `{%s, "checksum": "%x"}`, fields, sha256.Sum256([]byte("{"+fields+"}")))
 	require.NoError(m.t, os.WriteFile(filepath.Join(m.directory, "privacy-ledger.json"), content, 0o600))
 }
@@ -185,9 +198,9 @@ func TestRestoredPrivacyLedgerRefusesToTrainUntilTheNewestIsBack(t *testing.T) {
 		m.startAgent()
 		m.waitForTask()
 		oldCopies = append(oldCopies, m.copyState())
-		m.writePrivacyLedger(sequence + 1)
+		m.writePrivacyLedger(sequence)
 		m.startAgent()
-		m.trainRounds(1)
+		m.trainPrivateRound(sequence + 1)
 		m.agent.KillProcess()
 	}
 	cluster.controlRun(protocol.ActionStop)
@@ -205,9 +218,7 @@ func TestRestoredPrivacyLedgerRefusesToTrainUntilTheNewestIsBack(t *testing.T) {
 	}
 	m.writePrivacyLedger(2)
 	require.NotContains(t, m.listFailedChecks(), "privacy")
-	m.waitForTask()
-	m.writePrivacyLedger(3)
-	m.trainRounds(1)
+	m.trainPrivateRound(3)
 }
 
 // The first upload leaves the member but is not saved. Its copy then trains the same round without contact to the cluster.
@@ -220,14 +231,15 @@ func TestOneLedgerEntryCoversOnlyOneRelease(t *testing.T) {
 	task := m.waitForTask()
 	oldCopy := m.copyState()
 	m.startCrashingAgent("upload.before_send")
-	m.waitForTask()
-	m.writePrivacyLedger(1)
-	m.trainUntil("the upload starts", func() bool { return !m.agent.IsRunning() })
+	m.writePrivacyEntry(1, m.waitForTask())
+	m.writeDelta(task, 0)
+	_ = m.trainer.SubmitDelta(t.Context(), task, 1) // The agent may crash before its response.
+	waitUntil(t, "the upload starts", func() bool { return !m.agent.IsRunning() })
 
 	m.restoreState(oldCopy)
 	proxy.dropConnections()
 	m.startAgent()
-	m.writePrivacyLedger(1)
+	m.writePrivacyEntry(1, task)
 	m.writeDelta(task, 0)
 	m.submitDeltaOffline(task)
 	proxy.isDisconnected.Store(false)

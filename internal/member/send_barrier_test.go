@@ -1,6 +1,7 @@
 package member_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -178,7 +179,7 @@ func TestKeyRotationReturnsAPrivateOutboxWithAnUnrecordedMark(t *testing.T) {
 	m.startAgent()
 	unsentTask := m.waitForTask()
 	proxy.dropConnections()
-	m.writeMemberFile("privacy-ledger.json", `{"format_version":2,"sequence":1,"budget_source":"runs"}`)
+	m.writeMemberFile("privacy-ledger.json", fmt.Sprintf(`{"format_version":2,"sequence":1,"budget_source":"runs","runs":{"%s":{"last_round":1}}}`, cluster.run))
 	m.writeDelta(unsentTask, 0)
 	m.submitDeltaOffline(unsentTask)
 	m.agent.KillProcess()

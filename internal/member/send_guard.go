@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/platform/durable"
 )
 
@@ -59,17 +60,19 @@ func (g *sendGuard) readRestrictionState() restrictionState {
 	return result
 }
 
-// guardTransfer returns a context that ends at a barrier or a new restriction. A transfer is repeated through an outage,
-// so a check at its start is not enough. Call it before that check.
+// guardTransfer returns a context that ends at a barrier or a new restriction, also one that begins just before the
+// last byte of a request. A transfer is repeated through an outage, so a check at its start is not enough. Call it before that check.
 func (g *sendGuard) guardTransfer(ctx context.Context) (context.Context, context.CancelCauseFunc) {
 	guarded, cancel := context.WithCancelCause(ctx)
 	initial := g.readRestrictionState()
-	go g.store.repeatOnChange(guarded, restrictionPollInterval, func() {
+	checkRestrictions := func() error {
 		if g.barrier.isActive() || g.readRestrictionState() != initial {
 			cancel(errSendingBlocked)
 		}
-	})
-	return guarded, cancel
+		return context.Cause(guarded)
+	}
+	go g.store.repeatOnChange(guarded, restrictionPollInterval, func() { _ = checkRestrictions() })
+	return client.WithSendGate(guarded, checkRestrictions), cancel
 }
 
 // getDiscardReason returns why the residual must be discarded, or "".
@@ -111,11 +114,9 @@ func (g *sendGuard) applyRestrictions() error {
 		g.store.logger.Warn("the residual is discarded; saved updates are not affected", "reason", discardReason)
 		records = append(records, LedgerRecord{Event: EventDiscarded, Run: next.Run.ID, Reason: discardReason})
 	}
-	if task := next.Run.getOpenTask(); task != nil {
-		next.Run.DiscardedTaskRound = task.Descriptor.Round
-	}
+	next.Run.dropTask()
 	next.Run.ClearMass()
-	next.Run.Residual, next.Run.Task, next.Run.DiscardEpoch = nil, nil, next.Exclusions.DiscardEpoch
+	next.Run.Residual, next.Run.DiscardEpoch, next.Run.DiscardedSequence = nil, next.Exclusions.DiscardEpoch, next.Run.AcceptedSequence
 	next.advanceMark() // A restore cannot bring the residual back.
 	g.discardCount.Add(1)
 	if err := g.store.commitState("discard", next, records...); err != nil {

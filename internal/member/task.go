@@ -194,13 +194,24 @@ func (r *runState) getTaskLagLimit(round uint32) uint32 {
 	return schedule.MaximumVersionLag
 }
 
+// parseTaskID returns zeros for anything but the id of a task to train in this run.
+func (r *runState) parseTaskID(id string) (round uint32, sequence uint64) {
+	_, _ = fmt.Sscanf(id, r.ID.String()+"-%d-%d", &round, &sequence)
+	return round, sequence
+}
+
+// dropTask makes the delta of the open task, and a request for the task after it, fail with CodeConflict.
+func (r *runState) dropTask() {
+	if task := r.getOpenTask(); task != nil {
+		r.DiscardedTaskRound = task.Descriptor.Round
+	}
+	r.Task = nil
+}
+
 // refuseCarriedChange keeps a pipelined trainer that has submitted no delta for its previous task from carrying that
 // training across a discard.
 func (r *runState) refuseCarriedChange(previousID string) error {
-	var round uint32
-	var sequence uint64
-	_, _ = fmt.Sscanf(previousID, r.ID.String()+"-%d-%d", &round, &sequence) // Any other id leaves sequence at 0.
-	if sequence > r.AcceptedSequence && round <= r.DiscardedTaskRound {
+	if round, sequence := r.parseTaskID(previousID); sequence > r.AcceptedSequence && round <= r.DiscardedTaskRound {
 		return protocol.NewRefusal(protocol.CodeConflict, "task %s was discarded; drop the unsubmitted change, and get a task without `after`", previousID)
 	}
 	return nil
@@ -253,6 +264,14 @@ func (t *taskIssuer) issueTask(previousID string, mode TrainerMode) (*Task, erro
 	if err := t.prepareTask(view, task); err != nil {
 		return nil, fmt.Errorf("prepare the task of round %d: %w", task.Round, err)
 	}
+	// A pipelined trainer has trained on since its last delta, and would submit that with this task.
+	if _, sequence := run.parseTaskID(previousID); mode == ModePipelined && sequence > 0 && sequence <= t.store.getState().Run.DiscardedSequence {
+		next := *t.store.getState()
+		next.Run.dropTask()
+		if err := t.store.commitState("task", next); err != nil {
+			return nil, err
+		}
+	}
 	t.versionFloor.Store(&runVersion{task.Run, task.Version})
 	task.ResultPath = t.store.getPath(run, kindDelta, task.Sequence)
 	trainingTime := t.planner.PlanTraining(view.View, time.Since(view.receiveTime))
@@ -280,9 +299,17 @@ func isRoundAvailable(run *runState, view *timedView) bool {
 // files, it writes the start point once per process. The caller holds transitionMutex.
 func (t *taskIssuer) prepareTask(view *timedView, task *Task) error {
 	next := *t.store.getState()
-	if issued := next.Run.getOpenTask(); issued == nil || issued.Descriptor.Round != task.Round {
-		next.Run.Task = &issuedTask{Sequence: task.Sequence, Descriptor: *view.Round, Weight: view.Member.Weight, IssueTime: time.Now()}
-		next.Run.Task.LocalVersion, next.Run.Task.IsStandby = next.Run.Version.Number, task.IsStandby
+	issued := issuedTask{
+		Sequence: task.Sequence, Descriptor: *view.Round, Weight: view.Member.Weight, IssueTime: time.Now(),
+		LocalVersion: next.Run.Version.Number, IsStandby: task.IsStandby,
+	}
+	open := next.Run.getOpenTask()
+	isRepeated := open != nil && open.Descriptor.Round == task.Round
+	if isRepeated {
+		issued = *open
+	}
+	if issued.LedgerSequence = readPrivacyStatus(t.store.directory, &next).getSequence(); !isRepeated || issued.LedgerSequence != open.LedgerSequence {
+		next.Run.Task = &issued
 		if err := t.store.commitState("task", next); err != nil {
 			return err
 		}

@@ -80,7 +80,7 @@ func (u *uploader) uploadOutbox(ctx context.Context, view *timedView) error {
 
 	startTime, startBytes := time.Now(), u.store.link.bytesReceived.Load()
 	u.store.onStep("upload.before_send")
-	gatedContext := withUploadGate(uploadContext, func() error {
+	gatedContext := client.WithSendGate(uploadContext, func() error {
 		err := u.releaseOutbox(uploadContext, update)
 		if err != nil { // Another coordinator is no remedy.
 			cancel(err)

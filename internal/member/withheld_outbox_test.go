@@ -1,6 +1,7 @@
 package member_test
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -33,16 +34,19 @@ func (m *testMember) checkRoundIsRepeated(withheldTask *member.Task) {
 
 func TestWithdrawalBeforeTheLastByteOfAnUploadRepeatsTheRound(t *testing.T) {
 	t.Parallel()
-	for _, step := range []string{"delta.after_commit", "upload.before_send", "release.before_commit", "release.after_commit"} {
-		t.Run(step, func(t *testing.T) {
+	for _, test := range []struct {
+		step       string
+		storeCount int
+	}{{"delta.after_commit", 0}, {"upload.before_send", 0}, {"release.before_commit", 0}, {"release.after_commit", 0}, {"upload.before_send", 1}, {"release.after_commit", 1}} {
+		t.Run(fmt.Sprintf("%s with %d stores per replica", test.step, test.storeCount), func(t *testing.T) {
 			t.Parallel()
-			cluster := startCluster(t)
+			cluster := startClusterWithStores(t, test.storeCount)
 			m := cluster.joinMember("firm", "")
 			cluster.createRun(setLongDeadline)
 			m.startAgent()
 			m.trainRounds(1)
 			require.NoError(t, m.agent.StopProcess())
-			m.startAgentWithStepHook(step, m.requestDiscard)
+			m.startAgentWithStepHook(test.step, m.requestDiscard)
 			task := m.waitForTask()
 			m.writeDelta(task, 1)
 			require.NoError(t, m.trainer.SubmitDelta(t.Context(), task, 1))
@@ -92,7 +96,14 @@ func TestAgentKilledWhileItReplacesAnUnsentOutboxRepeatsTheRound(t *testing.T) {
 // The cluster would log a second update as a replay.
 func TestWithdrawalDoesNotReplaceAPendingUpdate(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t)
+	for storeCount := range 2 {
+		t.Run(fmt.Sprintf("%d stores per replica", storeCount), func(t *testing.T) { checkPendingUpdateIsKept(t, storeCount) })
+	}
+}
+
+func checkPendingUpdateIsKept(t *testing.T, storeCount int) {
+	t.Parallel()
+	cluster := startClusterWithStores(t, storeCount)
 	m, other := cluster.joinMember("firm", ""), cluster.joinMember("other firm", "")
 	cluster.createRun(func(settings *protocol.RunSettings) { settings.MinimumMembers, settings.MinimumUpdates = 2, 2 })
 	m.startAgent()

@@ -119,16 +119,18 @@ func (o *Operator) updateDirectory(ctx context.Context) error {
 }
 
 func (o *Operator) checkReplicas(ctx context.Context, maximumSilence time.Duration) (lostBlobCount int, _ error) {
-	for _, report := range o.probeReplicas(ctx) {
+	reports := o.probeReplicas(ctx)
+	isUpgrading := slices.ContainsFunc(reports, func(report protocol.ReplicaReport) bool { return report.Replica.AwaitsUpgrade })
+	for _, report := range reports {
 		lostBlobCount = max(lostBlobCount, report.Replica.LostBlobCount)
-		if err := o.checkReplica(ctx, report, maximumSilence); err != nil {
+		if err := o.checkReplica(ctx, report, maximumSilence, isUpgrading); err != nil {
 			return 0, fmt.Errorf("coordinator %d at %s: %w", report.Replica.ID, report.Replica.Address, err)
 		}
 	}
 	return lostBlobCount, nil
 }
 
-func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaReport, maximumSilence time.Duration) error {
+func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaReport, maximumSilence time.Duration, isUpgrading bool) error {
 	switch replica := report.Replica; {
 	case replica.Error != "":
 		return errors.New(replica.Error)
@@ -178,7 +180,8 @@ func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaRepo
 			return fmt.Errorf("it cannot reach coordinator %d at %s: %s", peer.ID, peer.Address, peer.Error)
 		}
 	}
-	if err := o.checkStores(status.Stores); err != nil {
+	// An upgraded leader sends no assignment until the last coordinator has restarted. No store deletes a payload without one.
+	if err := o.checkStores(status.Stores); err != nil && !isUpgrading {
 		return err
 	}
 	// The first report may be from before the replacement that the view shows as complete.

@@ -35,7 +35,7 @@ func buildRelease(t *testing.T, commit string) (binaryPath string) {
 
 func TestRunOfEachReleaseFinishesAfterARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	for release, commit := range map[string]string{"0.1.0": "5e530a3", "0.2.0": "311e26a", "0.3.0": "4deb158", "0.4.0": "62ecff2", "0.5.0": "1cffccd", "0.6.0": "0135bd31"} {
+	for release, commit := range map[string]string{"0.1.0": "5e530a3", "0.2.0": "311e26a", "0.3.0": "4deb158", "0.4.0": "62ecff2", "0.5.0": "1cffccd"} {
 		t.Run(release, func(t *testing.T) { checkRollingUpgrade(t, commit, release >= "0.4.0") })
 	}
 }
@@ -115,5 +115,42 @@ func checkRollingUpgrade(t *testing.T, commit string, acceptsMembers bool) {
 		require.Equal(t, status.SavedCount, summary.SavedReceiptCount)
 		require.Zero(t, status.StateLossCount)
 	}
+	require.Empty(t, c.runCommand("audit", "--event", protocol.EventRefused))
+}
+
+func TestStoresKeepAnOpenRoundThroughARollingUpgrade(t *testing.T) {
+	t.Parallel()
+	previousBinary := buildRelease(t, "0135bd31")
+	cluster := clustertest.CreateClusterWithOptions(t, localcluster.Options{CoordinatorCount: 3, StoreCount: 1})
+	for _, node := range cluster.ListNodes() {
+		node.Binary = previousBinary
+	}
+	clustertest.StartNodes(t, cluster)
+	c := &consortium{shell: shell{t: t, directory: filepath.Dir(cluster.Directory)}, cluster: cluster}
+	previous := shell{t: t, directory: c.directory, binary: previousBinary}
+	firms := previous.inviteFirms(2)
+	c.writeAdapter("initial")
+	c.createRun("initial")
+	c.trainRound(firms...)
+	previous.runCommand("cluster", "rotate-key")
+	c.trainRound(firms...)
+	c.submitDelta(firms[0], c.waitForTask(firms[0], c.getRun()), 0)
+	c.waitUntil(func(collect *assert.CollectT) { require.Equal(collect, 1, c.getRun().Round.SavedCount) })
+
+	for _, node := range cluster.ListNodes() {
+		require.NoError(t, node.StopProcess())
+		node.Binary = clustertest.GetBinary(t)
+		require.NoError(t, node.StartProcess())
+		c.runCommand("cluster", "wait")
+	}
+	c.submitDelta(firms[1], c.waitForTask(firms[1], c.getRun()), 1)
+	c.waitUntil(func(collect *assert.CollectT) { require.EqualValues(collect, 3, c.getRun().Version) })
+	require.Equal(t, len(firms), c.getRun().LastPublication.SavedCount)
+	for index, upgraded := range firms {
+		require.NoError(t, upgraded.agent.StopProcess())
+		firms[index] = c.startAgent(filepath.Base(upgraded.directory))
+	}
+	c.requireEvidence("evidence", 3)
+	c.trainRound(firms...)
 	require.Empty(t, c.runCommand("audit", "--event", protocol.EventRefused))
 }
