@@ -137,15 +137,23 @@ func mergeReadiness(peers []peerResponse) map[uint32]protocol.Readiness {
 	return readiness
 }
 
-// summarizeLeadTimes counts each member without a report as 0, so that only a majority of memberCount can raise the median.
-func summarizeLeadTimes(peers []peerResponse, memberCount int) round.LeadTimes {
+// summarizeLeadTimes omits the reports from outside the roster of current. It counts each present member without a report
+// as 0, so that only a majority can raise the median.
+func summarizeLeadTimes(peers []peerResponse, current *round.Round) round.LeadTimes {
 	byMember := map[uint32]time.Duration{}
 	for _, peer := range peers {
 		for index, leadTime := range peer.LeadTimes {
-			byMember[peer.Ready[index]] = max(byMember[peer.Ready[index]], leadTime)
+			if member := peer.Ready[index]; current.Roster[member] > 0 {
+				byMember[member] = max(byMember[member], leadTime)
+			}
 		}
 	}
-	leadTimes := slices.AppendSeq(make([]time.Duration, max(0, memberCount-len(byMember))), maps.Values(byMember))
+	leadTimes := slices.Collect(maps.Values(byMember))
+	for _, member := range current.Present.ListMembers() {
+		if _, hasReport := byMember[member]; !hasReport {
+			leadTimes = append(leadTimes, 0)
+		}
+	}
 	summary := round.LeadTimes{Median: statistics.ComputeMedian(leadTimes)}
 	for _, leadTime := range byMember {
 		summary.Longest = max(summary.Longest, cmp.Or(leadTime, unreportedLeadTime))
@@ -170,13 +178,18 @@ func parseContactReport(query url.Values) (report contactReport, err error) {
 	return report, err
 }
 
+// needsPresenceRecord reports whether run changes once it learns that member is ready.
+func needsPresenceRecord(run *round.Run, member *round.Member) bool {
+	return (run.IncludesMember(member.ID) && run.Participants[member.ID].IsAbsent) || (run.IsAwaitingTrainers() && run.AdmitsMember(member))
+}
+
 // recordContact commits a member's first contact, and the return of an absent member, at once: many short rounds can pass
 // before the leader's next query. The member's next view request repairs a failure.
 func recordContact(ctx context.Context, log *commandLog, key contactKey) {
 	var commands []*round.Command
 	log.machine.readState(func(state *round.State) {
 		member, run := key.member, state.GetCurrentRun(key.experiment)
-		if key.readiness.IsReady() && run != nil && run.IncludesMember(member) && (run.Participants[member].IsAbsent || run.IsAwaitingTrainers()) {
+		if key.readiness.IsReady() && run != nil && needsPresenceRecord(run, state.GetMember(member)) {
 			commands = append(commands, &round.Command{RecordContacts: &round.RecordContacts{Run: run.ID, Present: []uint32{member}}})
 		}
 		if !state.GetMember(member).HasConnected {
@@ -215,7 +228,7 @@ func (r *contactRecorder) recordContacts(ctx context.Context) error {
 	r.run.readRun(func(state *round.State, run *round.Run) {
 		if run.Round != nil {
 			isChanged := func(a, b time.Duration) bool { return float64((a - b).Abs()) > leadTimeTolerance*float64(b) }
-			if times := summarizeLeadTimes(peers, len(run.Round.Roster)); isChanged(times.Median, run.LeadTimes.Median) || isChanged(times.Longest, run.LeadTimes.Longest) {
+			if times := summarizeLeadTimes(peers, run.Round); isChanged(times.Median, run.LeadTimes.Median) || isChanged(times.Longest, run.LeadTimes.Longest) {
 				command.LeadTimes = &times
 			}
 		}
@@ -224,7 +237,7 @@ func (r *contactRecorder) recordContacts(ctx context.Context) error {
 			since, wasMissing := previous[member.ID]
 			switch {
 			case !run.IncludesMember(member.ID):
-			case isReady && (isAbsent || run.IsAwaitingTrainers()):
+			case isReady && needsPresenceRecord(run, member):
 				command.Present = append(command.Present, member.ID)
 			case isReady || isAbsent:
 			case !wasMissing:

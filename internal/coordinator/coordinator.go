@@ -155,7 +155,7 @@ func (c *coordinator) openStore() (err error) {
 func (c *coordinator) listTasks() []task {
 	return []task{
 		{name: "probe quorum", step: c.log.probeQuorum, getInterval: func() time.Duration { return quorumProbeInterval }},
-		{name: "count refusals", step: c.refusals.flushCounts, getInterval: func() time.Duration { return countFlushInterval }},
+		{name: "count refusals", step: c.refusals.flushCounts},
 		newMembershipTask(c.machine, c.peers),
 		c.newStoreTask(),
 		{name: "request signing key", step: c.keys.requestSigningKey, followsProgress: true},

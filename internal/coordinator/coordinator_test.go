@@ -23,7 +23,7 @@ import (
 
 const (
 	parameterCount = 200_000
-	memberWeight   = 1000
+	memberWeight   = 10_000
 )
 
 func TestMain(m *testing.M) { clustertest.RunTests(m) }

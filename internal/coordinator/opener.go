@@ -85,12 +85,18 @@ func (o *roundOpener) shouldAwaitPreparation(ctx context.Context, first *round.R
 		for member := range roster {
 			counts[readiness[member]]++
 		}
+		returningCount := 0 // They were away when the previous run ended, and rejoin once they are ready.
+		for member := range readiness {
+			if first.Members.HasMember(member) && roster[member] == 0 && run.Participants[member].IsAway {
+				returningCount++
+			}
+		}
 		if counts[protocol.ReadinessReady] == 0 {
 			// The trainers will start at different times, and a common target would shorten the later ones' training.
 			first.AwaitsTrainers, first.Target = true, 0
 		}
 		switch quorumCount, preparingCount := first.Descriptor.QuorumCount, counts[protocol.ReadinessPreparing]; {
-		case preparingCount == 0:
+		case preparingCount+returningCount == 0:
 		case counts[protocol.ReadinessReady] >= quorumCount:
 			o.quorumReadyTime = cmp.Or(o.quorumReadyTime, time.Now())
 			shouldWait = time.Since(o.quorumReadyTime) < protocol.ConvertSeconds(first.Descriptor.TrainingSeconds)

@@ -2,15 +2,14 @@ package coordinator_test
 
 import (
 	"crypto/ed25519"
-	"fmt"
 	"net/http/httptrace"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 func TestStaleReceiptOutlivesKeyRotation(t *testing.T) {
@@ -67,12 +66,12 @@ func TestLaggingReplicaDoesNotRefuseAnUpdateWithAStaleReceipt(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
-// The audit log has a record for each of the first eight refusals, and the count of all.
 func TestEveryRefusalIsCommittedBeforeItsResponse(t *testing.T) {
 	t.Parallel()
 	f := startRun(t, 1, func(*protocol.RunSettings) {})
 	forged := f.signUpdate(f.createMember().key, f.createHeader(f.members[0], 1), 10, 1)
 	const totalCount = 14
+	startTime := time.Now()
 	for refusalCount := range uint64(totalCount) {
 		_, _, err := f.members[0].SubmitUpdate(f.getContext(), f.run, forged)
 		require.Equal(t, protocol.CodeBadSignature, protocol.GetCode(err))
@@ -87,10 +86,6 @@ func TestEveryRefusalIsCommittedBeforeItsResponse(t *testing.T) {
 		}
 		return nil
 	}))
-	require.GreaterOrEqual(t, recordCount, 8)
-	var err error
-	if recordCount < totalCount {
-		err = fmt.Errorf("%d of %d refusals have a record", recordCount, totalCount)
-	}
-	knownbug.ExpectFailure(t, "Refusals beyond eight per member and round are only counted", err)
+	require.Equal(t, totalCount, recordCount)
+	require.GreaterOrEqual(t, time.Since(startTime), (totalCount-9)*time.Second, "beyond eight, a member adds one record per second")
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -21,19 +20,18 @@ type refusalLog struct {
 	mutex sync.Mutex
 	// pending is keyed by the member whose update was refused, or by noMember.
 	pending map[uint32]protocol.RefusalCounts
-	// waiters receive the result of the flush that takes pending.
-	waiters       []chan<- error
-	lastFlushTime time.Time
+	// recordTimes has the time for which each member's last delayed record was scheduled.
+	recordTimes map[uint32]time.Time
 }
 
 const (
 	noMember = 0
-	// countFlushInterval bounds the log entries that any number of refusals add on one replica.
-	countFlushInterval = 100 * time.Millisecond
+	// delayedRecordInterval bounds the growth of the audit log once a member has exceeded its refusals of a round. Each
+	// refusal that waits holds one of the member's concurrent requests.
+	delayedRecordInterval = time.Second
 )
 
-// addCounts accepts waiters with a free buffer slot.
-func (r *refusalLog) addCounts(member uint32, counts protocol.RefusalCounts, waiters ...chan<- error) {
+func (r *refusalLog) addCounts(member uint32, counts protocol.RefusalCounts) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.pending == nil {
@@ -41,7 +39,7 @@ func (r *refusalLog) addCounts(member uint32, counts protocol.RefusalCounts, wai
 	}
 	sum := r.pending[member]
 	sum.AddCounts(counts)
-	r.pending[member], r.waiters = sum, append(r.waiters, waiters...)
+	r.pending[member] = sum
 }
 
 func (r *refusalLog) addRefusal(code protocol.Code) {
@@ -56,36 +54,31 @@ func (r *refusalLog) addStaleUpdate(member uint32) {
 	r.addCounts(member, protocol.RefusalCounts{StaleCount: 1})
 }
 
-// takeCounts returns nothing unless a response waits for the counts, or tickInterval has passed since the last call that took them.
-func (r *refusalLog) takeCounts() (counts map[uint32]protocol.RefusalCounts, waiters []chan<- error) {
+func (r *refusalLog) takeCounts() (counts map[uint32]protocol.RefusalCounts) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.waiters) > 0 || time.Since(r.lastFlushTime) >= tickInterval {
-		counts, waiters, r.pending, r.waiters, r.lastFlushTime = r.pending, r.waiters, nil, nil, time.Now()
-	}
-	return counts, waiters
+	counts, r.pending = r.pending, nil
+	return counts
 }
 
-// commitRefusedUpdate returns nil once the count is replicated.
-func (r *refusalLog) commitRefusedUpdate(ctx context.Context, member uint32, code protocol.Code) error {
-	result := make(chan error, 1)
-	r.addCounts(member, protocol.RefusalCounts{Refusals: map[protocol.Code]uint64{code: 1}}, result)
-	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
-	defer cancel()
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return fmt.Errorf("count the refusal: %w", ctx.Err())
+// scheduleRecord returns the time until the next delayed record of member may be proposed.
+func (r *refusalLog) scheduleRecord(member uint32) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.recordTimes == nil {
+		r.recordTimes = map[uint32]time.Time{}
 	}
+	delay := max(0, time.Until(r.recordTimes[member].Add(delayedRecordInterval)))
+	r.recordTimes[member] = time.Now().Add(delay)
+	return delay
 }
 
-// flushCounts replicates the counts. A crash loses those of the last second for which no response waits, and a retry may repeat some.
+// flushCounts replicates the counts. A crash loses those of the last second, and a retry may repeat some.
 func (r *refusalLog) flushCounts(ctx context.Context) error {
 	if !r.log.isConnected.Load() {
 		return nil
 	}
-	pending, waiters := r.takeCounts()
+	pending := r.takeCounts()
 	if len(pending) == 0 {
 		return nil
 	}
@@ -101,9 +94,6 @@ func (r *refusalLog) flushCounts(ctx context.Context) error {
 			r.addCounts(member, counts)
 		}
 	}
-	for _, waiter := range waiters {
-		waiter <- err
-	}
 	return err
 }
 
@@ -116,7 +106,7 @@ func (r *refusalLog) isRunErasedByRestore(id protocol.RunID) (isErased bool) {
 	return isErased
 }
 
-// logRefusal commits the record or the count of a refused update before the member learns of it, and returns the error to send.
+// logRefusal commits the record of a refused update before the member learns of it, and returns the error to send.
 func (r *refusalLog) logRefusal(ctx context.Context, record round.LogRefusal, cause error) error {
 	refusal, isRefusal := errors.AsType[*protocol.Refusal](cause)
 	if !isRefusal || refusal.Code == protocol.CodeRevoked {
@@ -134,7 +124,9 @@ func (r *refusalLog) logRefusal(ctx context.Context, record round.LogRefusal, ca
 	// A sender that disconnects must not escape the log.
 	result, err := r.log.executeCommand(context.WithoutCancel(ctx), &round.Command{LogRefusal: &record})
 	if result.Refusal != nil {
-		err = r.commitRefusedUpdate(ctx, record.Member, refusal.Code)
+		time.Sleep(r.scheduleRecord(record.Member))
+		record.IsDelayed = true
+		_, err = r.log.executeCommand(context.WithoutCancel(ctx), &round.Command{LogRefusal: &record})
 	}
 	return cmp.Or(err, cause)
 }

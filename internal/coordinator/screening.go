@@ -29,7 +29,8 @@ type screener struct {
 // screenMembers screens the oldest published round that is not yet screened and whose updates are retained.
 func (s *screener) screenMembers(ctx context.Context) error {
 	var command *round.Screen
-	var memberCount, minimumUpdates int
+	var population screening.Population
+	var minimumUpdates int
 	var senders []uint32
 	var updates []screening.Update
 	var request merging.MeasureRequest
@@ -39,11 +40,7 @@ func (s *screener) screenMembers(ctx context.Context) error {
 		}
 		oldest := run.GetVersion() - uint32(len(run.Retained.Payloads)) + 1
 		command = &round.Screen{Run: run.ID, Version: max(run.Screening.Version+1, oldest), Revision: run.Screening.Revision, State: run.Screening.State}
-		for _, member := range state.Members {
-			if run.AdmitsMember(member) && !command.State.IsWeightLimited(member.ID) {
-				memberCount++
-			}
-		}
+		population = policy.CountScreenedMembers(state, run)
 		senders, minimumUpdates = policy.ListExpectedSenders(state, run)
 		request.ParameterCount, request.Directory = run.ParameterCount, state.Stores
 		request.Updates = slices.DeleteFunc(run.ListPayloads(command.Version), func(payload placement.Payload) bool { return payload.Round != command.Version })
@@ -62,7 +59,7 @@ func (s *screener) screenMembers(ctx context.Context) error {
 		}
 		s.scorer = screening.NewScorer(partitioning, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	}
-	scores, err := s.scorer.ScoreRound(command.State, updates, memberCount, func(sample screening.Sample, candidates []int) (screening.Report, error) {
+	scores, err := s.scorer.ScoreRound(command.State, updates, population, func(sample screening.Sample, candidates []int) (screening.Report, error) {
 		request.Sample = sample
 		for _, index := range candidates {
 			request.Candidates = append(request.Candidates, request.Updates[index])

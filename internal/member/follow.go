@@ -24,11 +24,19 @@ type timedView struct {
 func (a *runAgent) watchView(ctx context.Context) {
 	for tag := ""; ctx.Err() == nil; {
 		earlierMark := a.marks.recordedMark.Load()
+		var productionView *timedView
+		if a.production != nil {
+			productionView = a.production.store.view.Load()
+		}
 		view, err := a.pollView(ctx, tag)
 		if err == nil {
 			err = a.publishView(view, earlierMark)
 		}
-		if tag = view.Tag; err == nil || ctx.Err() != nil {
+		if tag = view.Tag; err == nil && view.Run.IsZero() && a.production != nil {
+			tag = ""
+			a.waitForExperiment(ctx, productionView)
+		}
+		if err == nil || ctx.Err() != nil {
 			continue
 		}
 		if protocol.GetCode(err) == protocol.CodeRevoked {
@@ -39,6 +47,16 @@ func (a *runAgent) watchView(ctx context.Context) {
 		a.retries.reportError(err)
 		wait.SleepForDuration(ctx, viewRetryInterval)
 	}
+}
+
+// waitForExperiment returns once a view of the production run that follows earlier lists the experiment. A long poll for
+// each experiment that the cluster has replaced would use up the member's concurrent requests.
+func (a *runAgent) waitForExperiment(ctx context.Context, earlier *timedView) {
+	a.store.waitUntil(ctx, func() bool {
+		view := a.production.store.view.Load()
+		return view != earlier && slices.Contains(view.Experiments, a.store.experiment)
+	})
+	a.cluster.SetCoordinators(a.production.cluster.GetCoordinators())
 }
 
 // publishView takes the mark that was recorded before the request for view.

@@ -117,8 +117,7 @@ func (c policyCheck) listViolations(subject protocol.Subject, disclosures []prot
 	return violations
 }
 
-// getRequiredMinimum lets a derived minimum fall with the roster as it would have in the first run. A fixed value would
-// make each refusal lower the minimum, and so cause the next.
+// getRequiredMinimum lets a derived minimum fall as it would have in the first run, when members leave for good.
 func (c policyCheck) getRequiredMinimum(rosterCount int) int {
 	if c.firstRun == nil {
 		return getLimit(c.MinimumUpdates, 1)

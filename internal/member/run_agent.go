@@ -39,6 +39,8 @@ type runAgent struct {
 	evaluations *evaluationReporter
 	results     *resultFetcher
 
+	// production is nil in the agent of the production run.
+	production *runAgent
 	handler    http.Handler
 	isStopping atomic.Bool
 	// storedRevocations are those in ConfigFileName. Only watchView uses them.
@@ -72,6 +74,7 @@ func (a *agent) newRunAgent(store *runStore, retries *retryLoops, cluster *clien
 		key: key, config: a.config, cluster: cluster, planner: planner, store: store, marks: marks, retries: retries,
 		barrier: &sendBarrier{directory: store.runDirectory}, policy: &policyChecker{store: store, config: a.config}, storedRevocations: a.config.Load().Revocations,
 	}
+	r.production = a.runs[""]
 	guard := &sendGuard{store: store, restrictions: a.restrictions, barrier: r.barrier, policy: r.policy}
 	r.losses = &lossDetector{store: store, marks: marks, cluster: cluster}
 	residuals, versions := &residualStore{store: store, losses: r.losses, planner: planner, key: key}, &versionStore{store: store}

@@ -55,7 +55,7 @@ func TestRoundOneWaitsForTheTrainerTheMapAndTheVersion(t *testing.T) {
 
 	task := m.waitForTask()
 	require.Equal(t, description.RunTerms, task.RunTerms)
-	require.EqualValues(t, 200_000, task.Weight)
+	require.EqualValues(t, 10_000, task.Weight)
 	require.Zero(t, task.OverlapSeconds, "a private round is planned from its task")
 	corruptFile(t, task.CoordinateMapPath)
 	m.agent.KillProcess()

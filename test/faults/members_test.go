@@ -3,6 +3,7 @@ package faults_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -100,12 +101,14 @@ func TestMemberReportsOldAndEmptyDisk(t *testing.T) {
 func TestInvalidInputIsRefusedWhileRoundsCloseOnTime(t *testing.T) {
 	const (
 		hostileCount, honestQuorumCount, roundCount = 10, 24, 10
-		// recordLimit is the documented number of refusals that are logged per member and round.
+		// recordLimit is the documented number of refusals that are logged at once per member and round. Each replica adds
+		// one more per second.
 		recordLimit = 8
 	)
 	options := getOptions(40)
 	options.HostileCount, options.TrainingSeconds, options.DeadlineSeconds = hostileCount, 1, 30
 	f := startFixture(t, options)
+	startTime := time.Now()
 	require.NoError(t, f.Workload.RunRounds(t.Context(), func() bool { return f.Workload.GetRoundCount() == roundCount }))
 	for version := range uint32(roundCount) {
 		require.Len(t, f.getManifest(version+1).Updates, honestQuorumCount, "round %d closed by its deadline", version+1)
@@ -119,14 +122,19 @@ func TestInvalidInputIsRefusedWhileRoundsCloseOnTime(t *testing.T) {
 	} {
 		require.Positive(t, status.Refusals[code], code)
 	}
-	recordCount := 0
+	recordCount, codeCounts := 0, map[protocol.Code]uint64{}
 	require.NoError(t, f.Operator.Client.ReadAudit(t.Context(), 0, func(record protocol.AuditRecord) error {
 		if record.Event == protocol.EventRefused {
 			recordCount++
+			codeCounts[record.Code]++
 		}
 		return nil
 	}))
-	require.LessOrEqual(t, recordCount, hostileCount*recordLimit*int(status.Runs[0].Version+1))
+	for _, code := range []protocol.Code{protocol.CodeBadSignature, protocol.CodeReplay, protocol.CodeNormBound} {
+		require.GreaterOrEqual(t, codeCounts[code], status.Refusals[code], code)
+	}
+	delayedCount := len(status.Replicas) * int(time.Since(startTime).Seconds()+1)
+	require.LessOrEqual(t, recordCount, hostileCount*(recordLimit*int(status.Runs[0].Version+1)+delayedCount))
 	require.Less(t, report.PeakResidentBytes, int64(256<<20))
 	require.Less(t, report.Usage[len(report.Usage)-1].DiskBytes, int64(16<<20))
 }

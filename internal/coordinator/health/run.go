@@ -96,19 +96,23 @@ func (r *Report) checkTrainers(run protocol.RunStatus) {
 // DescribeMissingMembers says how many more active members the selected run needs, and what to do. It returns "" if it needs none.
 func DescribeMissingMembers(status protocol.Status) string {
 	run, _ := status.GetSelectedRun()
-	activeCount, awayCount := 0, 0
+	activeCount, awayCount, decliningCount := 0, 0, 0
 	for _, member := range status.Members {
-		if member.State == protocol.MemberActive && !member.Withdrawn && !member.IsOutsideRun {
+		switch {
+		case member.State != protocol.MemberActive || member.IsOutsideRun || member.IsJoining:
+		case !member.Withdrawn:
 			activeCount++
-		} else if member.State == protocol.MemberActive && member.Away {
+		case member.Away:
 			awayCount++
+		case member.Declining:
+			decliningCount++
 		}
 	}
-	requiredCount := run.Settings.CountRequiredMembers(activeCount+awayCount, run.State == protocol.RunWaiting && run.Version == 0)
-	if activeCount >= requiredCount || (run.State != protocol.RunWaiting && run.State != protocol.RunRunning) {
+	missingCount := run.Settings.CountMissingMembers(activeCount+awayCount+decliningCount, activeCount, awayCount, run.State == protocol.RunWaiting && run.Version == 0)
+	if missingCount <= 0 || (run.State != protocol.RunWaiting && run.State != protocol.RunRunning) {
 		return ""
 	}
-	message := fmt.Sprintf("the run waits for more active members (%d); see `sparsemerge member list`", requiredCount-activeCount)
+	message := fmt.Sprintf("the run waits for more active members (%d); see `sparsemerge member list`", missingCount)
 	if awayCount > 0 {
 		return message + ". It continues once members that are away return"
 	}

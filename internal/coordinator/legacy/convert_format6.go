@@ -19,5 +19,6 @@ func convertFormat6(state *format6.State) (*round.State, error) {
 	if err != nil {
 		return nil, err
 	}
+	convertRoundTerms(state, converted)
 	return converted, nil
 }

@@ -6,31 +6,35 @@ import (
 	"slices"
 
 	"sparsemerge/internal/coordinator/round"
-	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/screening"
 )
 
 // refinementAttemptCount is the number of coarse rounds after which a finer step has evidently not helped.
 const refinementAttemptCount = 2
 
-// silentRoundCount is the number of consecutive missed rounds after which no update is expected from a member.
+// silentRoundCount is the least number of consecutive missed rounds after which no update is expected from a member.
 const silentRoundCount = 3
 
+// listSenders returns the members that are in the next roster, and have not missed more rounds than their turns explain.
+func listSenders(run *round.Run, members []uint32) []uint32 {
+	limit := max(silentRoundCount, (100+run.Settings.QuorumPercent-1)/run.Settings.QuorumPercent+1)
+	return slices.DeleteFunc(run.ListRoster(members), func(member uint32) bool { return run.Participants[member].MissedStreak >= limit })
+}
+
+// CountScreenedMembers counts the members without a weight limit, with which screening compares an update.
+func CountScreenedMembers(state *round.State, run *round.Run) screening.Population {
+	members := slices.DeleteFunc(state.ListRunMembers(run), run.Screening.State.IsWeightLimited)
+	return screening.Population{MemberCount: len(members), SenderCount: len(listSenders(run, members))}
+}
+
 // ListExpectedSenders returns the members of which minimumUpdates must keep their full weight. As in PlanCorrection, it
-// omits the silent and away members only while those are a minority.
+// omits those that send nothing only while they are a minority of the run's members.
 func ListExpectedSenders(state *round.State, run *round.Run) (senders []uint32, minimumUpdates int) {
-	var available []uint32
-	for _, member := range state.Members {
-		participant := run.Participants[member.ID]
-		if run.AdmitsMember(member) || (member.State == protocol.MemberActive && participant.IsAway) {
-			available = append(available, member.ID)
-		}
-		if run.AdmitsMember(member) && participant.MissedStreak < silentRoundCount {
-			senders = append(senders, member.ID)
-		}
+	members := state.ListRunMembers(run)
+	if senders = listSenders(run, members); 2*len(senders) <= len(members) {
+		senders = members
 	}
-	if _, minimumUpdates = run.Settings.ComputeQuorum(len(available)); 2*len(senders) <= len(available) {
-		return available, minimumUpdates
-	}
+	_, minimumUpdates = run.Settings.ComputeQuorum(len(members))
 	return senders, minimumUpdates
 }
 
@@ -61,7 +65,7 @@ func PlanCorrection(state *round.State, run *round.Run) (correction round.Correc
 	if correction.CoarseRoundCount = run.CoarseRoundCount; isCoarse {
 		correction.CoarseRoundCount++
 	}
-	canSave := senderCount >= closed.Descriptor.MinimumUpdates && 2*senderCount > len(closed.Roster)+len(listAwayMembers(state, run, closed))
+	canSave := senderCount >= closed.Descriptor.MinimumUpdates && 2*senderCount > len(state.ListRunMembers(run))
 	if canSave && (!isCoarse || correction.CoarseRoundCount > refinementAttemptCount) {
 		slices.SortStableFunc(limited, func(a, b uint32) int { return cmp.Compare(evidence.EvidenceSums[a], evidence.EvidenceSums[b]) })
 		correction.RestoredMembers = limited[:min(max(0, missingCount), len(limited))]

@@ -31,22 +31,33 @@ type consortium struct {
 	input recipe.RoundInput
 	// recipe replaces testPlan.
 	recipe policy.Recipe
+	// beforeOpening, if set, runs between the planning of a publication and its log entry.
+	beforeOpening func()
 }
 
 // newConsortium has a run with the default settings. Member i has 1,000 times i contracts.
 func newConsortium(t *testing.T, memberCount int) *consortium {
 	state := round.NewState()
 	state.ApplyCommand(&round.Command{FormatVersion: round.FormatVersion, Upgrade: &round.Upgrade{}})
-	for index := range uint32(memberCount) {
-		name := fmt.Sprint(index + 1)
-		invitation := protocol.InvitationRequest{Name: name, ContractCount: 1000 * (index + 1), TokenDigest: digest.ComputeSHA256([]byte(name))}
-		state.ApplyCommand(&round.Command{Invite: &round.Invite{Invitations: []protocol.InvitationRequest{invitation}}})
-		state.ApplyCommand(&round.Command{Enrol: &round.Enrol{TokenDigest: invitation.TokenDigest, PublicKey: []byte(name)}})
+	c := &consortium{t: t, state: state}
+	for index := range memberCount {
+		c.inviteMember(fmt.Sprint(index + 1))
+		c.enrolMember(fmt.Sprint(index + 1))
 	}
 	settings := protocol.GetDefaultRunSettings()
 	settings.Rounds, settings.DurationSeconds = 60, 0
 	state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: protocol.RunRequest{Settings: settings}, ParameterCount: 1 << 20}})
-	return &consortium{t: t, state: state, run: state.GetCurrentRun("")}
+	c.run = state.GetCurrentRun("")
+	return c
+}
+
+func (c *consortium) inviteMember(name string) {
+	invitation := protocol.InvitationRequest{Name: name, ContractCount: 1000 * uint32(len(c.state.Members)+1), TokenDigest: digest.ComputeSHA256([]byte(name))}
+	c.state.ApplyCommand(&round.Command{Invite: &round.Invite{Invitations: []protocol.InvitationRequest{invitation}}})
+}
+
+func (c *consortium) enrolMember(name string) {
+	c.state.ApplyCommand(&round.Command{Enrol: &round.Enrol{TokenDigest: digest.ComputeSHA256([]byte(name)), PublicKey: []byte(name)}})
 }
 
 func (c *consortium) planRound(run *round.Run) round.Opening {
@@ -88,6 +99,9 @@ func (c *consortium) preparePublication(closeTime time.Duration) *round.Command 
 		command.Publication.SavedCount = len(c.run.Round.Saved)
 	}
 	command.Opening = c.planRound(c.run.SimulatePublication(command))
+	if c.beforeOpening != nil {
+		c.beforeOpening()
+	}
 	return &round.Command{Publish: command}
 }
 

@@ -34,6 +34,10 @@ const (
 	// unmeasuredRoundCount is the least estimate before such a round was measured. It ends with its steps, possibly in a
 	// fraction of its planned length, and a private member cannot recover the budget that a low estimate has spent.
 	unmeasuredRoundCount = 64
+	// overlapRoundCount is how many round lengths a member trains on after its upload, while it has no new task.
+	overlapRoundCount = 2
+	// arrivalResolution is the interval of the ticks, from which the time of an arrival is known.
+	arrivalResolution = time.Second
 )
 
 // hasFixedSteps reports whether the steps of a round are independent of the time that remains in it.
@@ -61,7 +65,7 @@ func computeRoundLength(run *round.Run, next *round.Round) (trainingSeconds, rou
 	case isFixed:
 		trainingSeconds = min(fixedTrainingSeconds, longestSeconds)
 	default:
-		stepSeconds := computeMedianStep(run, next.Roster)
+		stepSeconds := computeMedianStep(run, next.Present)
 		if !settings.Overlap { // A blocking member uploads only after a whole step.
 			stepSeconds *= computeSpread
 		} else { // In the other rounds a member sends from its residual, which the partitions' turns need.
@@ -91,10 +95,10 @@ func findDeltaSize(run *round.Run) int64 {
 	return 0
 }
 
-// computeMedianStep counts a missing report as 0, so that only a majority of the roster can lengthen a round.
-func computeMedianStep(run *round.Run, roster map[uint32]uint32) float64 {
+// computeMedianStep counts a missing report as 0, so that only a majority of the present members can lengthen a round.
+func computeMedianStep(run *round.Run, present round.MemberSet) float64 {
 	var stepSeconds []float64
-	for member := range roster {
+	for _, member := range present.ListMembers() {
 		stepSeconds = append(stepSeconds, float64(run.Participants[member].Statistics.StepSeconds))
 	}
 	return statistics.ComputeMedian(stepSeconds)
@@ -108,11 +112,15 @@ func ComputeTrainedTime(run *round.Run, closeTime time.Duration) time.Duration {
 	if run.Settings.PlannedClock {
 		return protocol.ConvertSeconds(run.Round.Descriptor.RoundSeconds)
 	}
-	limit := run.Round.GetDeadline()
-	if run.Round.Elapsed >= limit { // The saved members stopped training long before the round stopped waiting for its quorum.
-		limit = protocol.ConvertSeconds(run.Round.Descriptor.RoundSeconds)
+	current := run.Round
+	length, limit := protocol.ConvertSeconds(current.Descriptor.RoundSeconds), current.GetDeadline()
+	if current.Elapsed >= limit { // The saved members stopped training long before the round stopped waiting for its quorum.
+		limit = length
+	} else if majorityTime := findArrivalTime(run, current.Present, current.Present.CountMembers()/2+1); majorityTime > 0 {
+		// Most members stop overlapRoundCount lengths after their uploads, however long a minority holds the round.
+		limit = min(limit, max(length, majorityTime+arrivalResolution)+overlapRoundCount*length)
 	}
-	return min(closeTime-run.Round.IdleTime, limit)
+	return min(closeTime-current.IdleTime, limit)
 }
 
 // countRemainingRounds includes the next round, which is planned to last roundSeconds.

@@ -111,6 +111,7 @@ func TestARunWithADurationAnnouncesItsLastRoundAndEndsOnTime(t *testing.T) {
 				if last.Round > 2 {
 					require.InDelta(t, 1000/roundSeconds, c.input.TotalRoundCount, 1)
 				}
+				c.commitTick(roundTime)
 				c.trainRound(roundTime)
 			}
 			require.Equal(t, protocol.RunFinished, c.run.GetState())
@@ -198,17 +199,23 @@ func TestWaitingForMembersDoesNotUseUpTheDuration(t *testing.T) {
 		require.InDelta(t, roundTime.Seconds(), c.run.Round.Descriptor.RoundSeconds, 1e-9)
 		return c
 	}
-	for name, absent := range map[string][]uint32{"half of the members have stopped": {5, 6, 7, 8}, "half of the members are silent": nil} {
-		t.Run(name, func(t *testing.T) {
-			c := newRun()
-			c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: absent}})
-			for c.run.Round != nil {
-				c.submitUpdates([]uint32{1, 2, 3, 4}, 0)
-				c.publishAtDeadline()
-			}
-			require.Equal(t, 14*roundTime, c.run.TrainedTime)
-		})
-	}
+	t.Run("half of the members are silent", func(t *testing.T) {
+		c := newRun()
+		for c.run.Round != nil {
+			c.submitUpdates([]uint32{1, 2, 3, 4}, 0)
+			c.publishAtDeadline()
+		}
+		require.Equal(t, 14*roundTime, c.run.TrainedTime)
+	})
+	t.Run("half of the members have stopped", func(t *testing.T) {
+		c := newRun()
+		c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: []uint32{5, 6, 7, 8}}})
+		c.submitUpdates([]uint32{1, 2, 3, 4}, 0)
+		c.publishAtDeadline()
+		require.Equal(t, roundTime, c.run.TrainedTime)
+		c.submitUpdates([]uint32{1, 2, 3, 4}, 0)
+		require.True(t, c.run.Round.Closed, "the next round does not wait for them")
+	})
 	t.Run("a member returns shortly before the deadline", func(t *testing.T) {
 		c := newRun()
 		c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: []uint32{5, 6, 7, 8}}})

@@ -1,19 +1,18 @@
 package policy_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
-	"sparsemerge/internal/testbed/knownbug"
+	"sparsemerge/internal/format/codec"
 )
 
 func (c *consortium) listLimitedRoster() (limited []uint32) {
 	for _, member := range c.listRoster() {
-		if c.run.Round.Roster[member] < c.run.Round.MinimumWeight {
+		if c.run.Round.Limited.HasMember(member) {
 			limited = append(limited, member)
 		}
 	}
@@ -145,13 +144,11 @@ func refineStep(t *testing.T) (s *simulatedRun, initialStep float64) {
 	return s, initialStep
 }
 
-func TestNoMinorityRefinesTheStepWhileTheOthersPause(t *testing.T) {
-	s, initialStep := refineStep(t)
-	var err error
-	if factor := initialStep / s.run.Round.Descriptor.Plan.Step; factor > 16 {
-		err = fmt.Errorf("the step was divided by %g", factor)
-	}
-	knownbug.ExpectFailure(t, "While fewer than minimum_updates honest members send updates, a minority can spoil one round", err)
+func TestNoMinorityRefinesTheStepUntilHonestEntriesAreClipped(t *testing.T) {
+	s, _ := refineStep(t)
+	current := s.run.Round
+	largestEntry := codec.MaximumLevel * current.Descriptor.Plan.Step / float64(current.Roster[5])
+	require.Greater(t, largestEntry, 1.5*float64(s.run.Participants[5].Statistics.Magnitude))
 }
 
 func TestARefinedStepLastsForOneRoundOfHonestUpdates(t *testing.T) {

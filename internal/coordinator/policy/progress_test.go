@@ -242,5 +242,5 @@ func TestAnEmptyRoundWithTooFewUpdatesLiftsNoLimit(t *testing.T) {
 	s.limitWeights(1)
 	s.openRound()
 	require.False(t, s.runRound())
-	require.Less(t, s.run.Round.Roster[1], s.run.Round.MinimumWeight)
+	require.Equal(t, []uint32{1}, s.listLimitedRoster())
 }

@@ -14,7 +14,7 @@ import (
 
 func TestWeightsAreEqualUnlessTheOperatorChoosesContractCounts(t *testing.T) {
 	for ratio, expected := range map[float64][]uint32{
-		protocol.GetDefaultRunSettings().WeightCapRatio: {1000, 1000, 1000}, 0.5: {1000, 1000, 1000}, 1.5: {1000, 5000, 7500}, 0: {1000, 5000, 9000},
+		protocol.GetDefaultRunSettings().WeightCapRatio: {10_000, 10_000, 10_000}, 0.5: {10_000, 10_000, 10_000}, 1.5: {1000, 5000, 7500}, 0: {1000, 5000, 9000},
 	} {
 		c := newConsortium(t, 9)
 		c.run.Settings.WeightCapRatio = ratio
@@ -33,7 +33,7 @@ func TestALimitedMinorityHasATenthOfTheWeightAndDoesNotCountTowardsTheMinimum(t 
 			c.limitWeights([]uint32{1, 2, 3, 4, 5}[:limitedCount]...)
 			current := c.openRound()
 			for member, weight := range current.Roster {
-				require.Equal(t, map[bool]uint32{true: 100, false: 1000}[int(member) <= limitedCount], weight, "%d of %d are limited", limitedCount, memberCount)
+				require.Equal(t, map[bool]uint32{true: 1000, false: 10_000}[int(member) <= limitedCount], weight, "%d of %d are limited", limitedCount, memberCount)
 			}
 			c.submitUpdates(c.listRoster()[:limitedCount+current.Descriptor.MinimumUpdates-1], 0)
 			require.Empty(t, current.Saved)
@@ -48,7 +48,7 @@ func TestTheWeightFallsToAHundredthWithTheEvidence(t *testing.T) {
 	c.state.Members[0].ContractCount = 7
 	c.run.Screening.State.EvidenceSums = map[uint32]float64{1: 12, 2: 10.5, 3: 9, 4: 6}
 	roster := c.openRound().Roster
-	require.Equal(t, []uint32{1, 3, 10, 100, 100}, []uint32{roster[1], roster[2], roster[3], roster[4], roster[5]})
+	require.Equal(t, []uint32{100, 316, 1000, 10_000, 10_000}, []uint32{roster[1], roster[2], roster[3], roster[4], roster[5]})
 }
 
 func TestARosterOfOnlyLimitedMembersSavesItsSecondRound(t *testing.T) {
@@ -81,7 +81,6 @@ func TestASmallConsortiumStartsOnlyWithAnExplicitMinimum(t *testing.T) {
 
 func TestADecisionThatALaterEntryHasOutdatedOpensNoRound(t *testing.T) {
 	for name, change := range map[string]func(*consortium){
-		"withdrawal": func(c *consortium) { c.state.ApplyCommand(&round.Command{Withdraw: &round.Withdraw{Member: 1}}) },
 		"suspension": func(c *consortium) { c.changeMember(1, protocol.MemberChange{Action: protocol.ActionSuspend}) },
 		"revocation": func(c *consortium) { c.state.Members[0].State = protocol.MemberRevoked },
 	} {
@@ -128,7 +127,7 @@ func TestTurningScreeningOffEndsItsLimits(t *testing.T) {
 	c.changeMember(2, protocol.MemberChange{Action: protocol.ActionSuspend})
 	require.Nil(t, c.updateSettings(func(settings *protocol.RunSettings) { settings.Screening = false }))
 	c.trainRound(0)
-	require.Equal(t, map[uint32]uint32{1: 1000, 3: 1000, 4: 1000, 5: 1000, 6: 1000, 7: 1000}, c.run.Round.Roster)
+	require.Equal(t, map[uint32]uint32{1: 10_000, 3: 10_000, 4: 10_000, 5: 10_000, 6: 10_000, 7: 10_000}, c.run.Round.Roster)
 }
 
 func TestAMemberChangeDuringAPublicationAppliesToTheNextRound(t *testing.T) {

@@ -26,6 +26,8 @@ const (
 	// Updates flow if flowPercent of the quorum arrives between two checks of the progress.
 	flowPercent           = 2
 	shortestCheckInterval = 100 * time.Millisecond
+	// Servers that take less than saturationShare of their peak rate have capacity left.
+	saturationShare = 1.0 / 3
 	// leadTimePercent covers the variation of a lead time, and the delay of the view.
 	leadTimePercent = 150
 	// A minority's lead times extend the timeout up to minorityTimeoutLimit, or up to leadTimeSpread times the median.
@@ -59,7 +61,7 @@ func scheduleRound(run *round.Run, next *round.Round) {
 	if !settings.PlannedClock {
 		measuredTimeout := min(leadTimes.Longest*leadTimePercent/100, max(minorityTimeoutLimit, leadTimeSpread*leadTimes.Median))
 		next.Uploaders.Timeout = min(latestTimeout, next.Elapsed+max(untilTarget+length*(timeoutPercent-100)/100, measuredTimeout))
-		if quorumTime := min(findQuorumTime(run, next), largestLateness*next.Uploaders.Timeout); quorumTime > next.Elapsed+length*timeoutPercent/100 {
+		if quorumTime := min(findArrivalTime(run, next.Present, next.Descriptor.QuorumCount), largestLateness*next.Uploaders.Timeout); quorumTime > next.Elapsed+length*timeoutPercent/100 {
 			if leadTimes.Median == 0 { // Most members report no lead time, so this replaces their median.
 				quorumTime *= leadTimeSpread
 			}
@@ -68,19 +70,19 @@ func scheduleRound(run *round.Run, next *round.Round) {
 	}
 }
 
-// findQuorumTime returns the time within which the last updates of a quorum have arrived, or 0. The members outside
-// that quorum cannot lengthen it.
-func findQuorumTime(run *round.Run, next *round.Round) time.Duration {
+// findArrivalTime returns the time within which the last updates of count of the present members have arrived, or 0. The
+// other members cannot lengthen it.
+func findArrivalTime(run *round.Run, present round.MemberSet, count int) time.Duration {
 	var times []time.Duration
-	for member := range next.Roster {
+	for _, member := range present.ListMembers() {
 		if arrivalTime := run.Participants[member].ArrivalTime; arrivalTime > 0 {
 			times = append(times, arrivalTime)
 		}
 	}
-	if slices.Sort(times); len(times) < next.Descriptor.QuorumCount {
+	if slices.Sort(times); len(times) < count {
 		return 0
 	}
-	return times[next.Descriptor.QuorumCount-1]
+	return times[count-1]
 }
 
 // selectUploaders takes the quorum, the spares, and as many members as recent rounds have lacked, from the front of the queue.
@@ -172,12 +174,36 @@ func getLatestTimeout(current *round.Round) time.Duration {
 }
 
 // isCongested reports whether the servers rather than the members seem to delay a round, so that substitutes would only
-// add to the load: updates still flow, or most are missing. A quorum without spares is too small to congest them.
-func isCongested(current *round.Round, elapsed time.Duration) bool {
+// add to the load. A quorum without spares is too small to congest them. Members choose when they send, so the evidence
+// must be beyond a few of them: the servers take updates at a good part of the highest rate that they have shown, or so
+// many are missing that the substitutes could not complete the quorum.
+func isCongested(run *round.Run, elapsed time.Duration) bool {
+	current := run.Round
 	uploaders, arrivedCount, quorumCount := current.Uploaders, current.CountArrivedUpdates(), current.Descriptor.QuorumCount
-	isFlowing := 100*(arrivedCount-uploaders.CheckedCount) >= flowPercent*quorumCount
-	isMostMissing := 2*arrivedCount < quorumCount && elapsed < 2*uploaders.Timeout
-	return uploaders.SpareCount > 0 && elapsed < getLatestTimeout(current) && (isFlowing || isMostMissing)
+	if uploaders.SpareCount == 0 || elapsed >= getLatestTimeout(current) {
+		return false
+	}
+	flowCount := arrivedCount - uploaders.CheckedCount
+	isFlowing := 100*flowCount >= flowPercent*quorumCount && float64(flowCount) >= saturationShare*findPeakIntake(run, elapsed-uploaders.CheckTime)
+	isMostMissing := current.Present.CountMembers()-uploaders.Selected.CountMembers() < quorumCount && 2*arrivedCount < quorumCount
+	return isFlowing || (isMostMissing && elapsed < 2*uploaders.Timeout)
+}
+
+// findPeakIntake returns the most updates that the servers have taken per interval in the open round of run.
+func findPeakIntake(run *round.Run, interval time.Duration) float64 {
+	var times []time.Duration
+	for member := range run.Round.Roster {
+		if run.Round.HasArrived(member) {
+			times = append(times, run.Participants[member].ArrivalTime)
+		}
+	}
+	slices.Sort(times)
+	window, peakCount := max(interval, arrivalResolution), 0
+	for first, start := range times {
+		end, _ := slices.BinarySearch(times, start+window)
+		peakCount = max(peakCount, end-first)
+	}
+	return float64(peakCount) * interval.Seconds() / window.Seconds()
 }
 
 // PlanTick returns the tick of the open round at the elapsed time.
@@ -194,7 +220,7 @@ func PlanTick(run *round.Run, elapsed time.Duration) *round.Tick {
 	}
 	tick := &round.Tick{Run: run.ID, Round: run.Round.Descriptor.Round, Elapsed: elapsed, IsIdle: presentCount < requiredCount}
 	tick.ChecksProgress = elapsed >= GetNextEvent(run)
-	tick.CallsSubstitutes = tick.ChecksProgress && elapsed >= run.Round.Uploaders.Timeout && !isCongested(run.Round, elapsed)
+	tick.CallsSubstitutes = tick.ChecksProgress && elapsed >= run.Round.Uploaders.Timeout && !isCongested(run, elapsed)
 	return tick
 }
 

@@ -107,14 +107,32 @@ func TestSubstitutesAreNotCalledWhileCongestedServersTakeUpdates(t *testing.T) {
 		current, selected, callShare := c.run.Round, c.listUploaders(), 0.0
 		for index := 0; !current.Closed && callShare == 0; {
 			arrivalTime := time.Duration((test.startShare + float64(index)*test.intervalShare) * float64(current.Uploaders.Timeout))
-			if index < test.arrivalCount && arrivalTime < policy.GetNextEvent(c.run) {
+			nextTick := min(policy.GetNextEvent(c.run), current.Elapsed+time.Second)
+			if index < test.arrivalCount && arrivalTime < nextTick {
 				c.submitUpdates(selected[index:index+1], 0)
 				index++
-			} else if c.commitTick(policy.GetNextEvent(c.run)); current.Uploaders.CallsSubstitutes {
+			} else if c.commitTick(nextTick); current.Uploaders.CallsSubstitutes {
 				callShare = current.Elapsed.Seconds() / current.Uploaders.Timeout.Seconds()
 			}
 		}
 		require.InDelta(t, test.expectedCallShare, callShare, 0.1, name)
+	}
+}
+
+// The selected members of a minority send one update in each interval from the target time on.
+func TestATrickleOfLateUpdatesDelaysNoSubstitutes(t *testing.T) {
+	for _, punctualCount := range []int{11, 16, 20} {
+		c := newConsortium(t, 40)
+		c.openRound()
+		c.trainRound(time.Second)
+		current, selected := c.run.Round, c.listUploaders()
+		c.commitTick(current.Target - 2*time.Second)
+		c.submitUpdates(selected[:punctualCount], 0)
+		for index := punctualCount; !current.Uploaders.CallsSubstitutes && !current.Closed; index++ {
+			c.commitTick(policy.GetNextEvent(c.run))
+			c.submitUpdates(selected[index:index+1], 0)
+		}
+		require.Equal(t, current.Uploaders.Timeout, current.Elapsed, "%d punctual members", punctualCount)
 	}
 }
 

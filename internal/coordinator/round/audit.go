@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// recordLimit is how many refusals, and how many state losses, are logged per member and round.
+	// recordLimit is how many state losses are logged per member and round, and how many refusals without a delay.
 	recordLimit       = 8
 	maximumDetailSize = 1000
 )
@@ -51,7 +51,8 @@ func TruncateDetail(detail string) string {
 	return strings.ToValidUTF8(detail[:min(len(detail), maximumDetailSize)], "")
 }
 
-// resetAuditLimits logs one record per code and member for the refusals that were only counted, and renews the members' limits.
+// resetAuditLimits logs one record per code and member for the refusals that were only counted, and renews the members' own limits
+// and those in run.
 func (s *State) resetAuditLimits(run *Run, log auditor) {
 	for _, code := range slices.Sorted(maps.Keys(s.Audit.UnloggedCounts)) {
 		log(protocol.AuditRecord{Event: protocol.EventRefusalsCounted, Run: run.ID, Round: run.GetVersion(), Code: code, Count: s.Audit.UnloggedCounts[code]})
@@ -65,20 +66,25 @@ func (s *State) resetAuditLimits(run *Run, log auditor) {
 		}
 		member.Logged = LoggedCounts{}
 	}
+	for member := range run.Participants {
+		run.changeParticipant(member, func(participant *Participant) { participant.Logged = RunLoggedCounts{} })
+	}
 }
 
-// LogRefusal records a refused update. Beyond the member's limit it is refused itself, and the proposer counts the
-// refusal with CountRefusals instead.
+// LogRefusal records a refused update. Beyond the member's limit it is refused itself, and the proposer repeats it
+// with IsDelayed.
 type LogRefusal struct {
 	Run     protocol.RunID   `json:"run"`
 	Round   uint32           `json:"round"`
 	Member  uint32           `json:"member"`
 	Refusal protocol.Refusal `json:"refusal"`
+	// IsDelayed is true if the proposer has limited the rate of the member's records.
+	IsDelayed bool `json:"is_delayed,omitzero"`
 }
 
 func (c *LogRefusal) computeDecision(s *State, command *Command) (decision, error) {
 	member := s.GetMember(c.Member)
-	if member.Logged.Refusals >= recordLimit {
+	if member.Logged.Refusals >= recordLimit && !c.IsDelayed {
 		return decision{}, protocol.NewRefusal(protocol.CodeTooLarge, "member %d has %d logged refusals in this round", c.Member, recordLimit)
 	}
 	return newEffect(func(log auditor) {
@@ -123,17 +129,17 @@ func (c *LogStateLoss) computeDecision(s *State, _ *Command) (decision, error) {
 	if err != nil {
 		return decision{}, err
 	}
-	member, participant := s.GetMember(c.Member), run.Participants[c.Member]
+	participant := run.Participants[c.Member]
 	loss := c.Loss
 	detail := fmt.Sprintf("the member's disk was last saved in round %d, the cluster saved it in round %d", loss.LocalSavedRound, loss.ClusterSavedRound)
 	if loss.Generation > 0 {
 		detail += fmt.Sprintf("; its unsent deltas before generation %d are lost", loss.Generation)
 	}
-	if (participant.StateLossCount > 0 && participant.LastStateLoss == loss) || member.Logged.StateLosses >= recordLimit {
+	if (participant.StateLossCount > 0 && participant.LastStateLoss == loss) || participant.Logged.StateLosses >= recordLimit {
 		return decision{}, nil
 	}
 	return newEffect(func(log auditor) {
-		member.Logged.StateLosses++
+		participant.Logged.StateLosses++
 		participant.StateLossCount++
 		participant.LastStateLoss = loss
 		run.Participants[c.Member] = participant

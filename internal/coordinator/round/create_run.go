@@ -64,6 +64,7 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 		members.AddMember(member.ID)
 	}
 	return newEffect(func(log auditor) {
+		participants := copyAbsences(s.GetCurrentRun(c.Request.GetExperiment()))
 		if previous != nil {
 			previous.archiveRun()
 		}
@@ -76,7 +77,7 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 			CoordinateMap: c.CoordinateMap, CoordinateMapSize: c.CoordinateMapSize,
 			Manifests:    []digest.Digest{c.Manifest},
 			Retained:     NewRetained(protocol.BlobReference{Digest: c.Request.Checkpoint, Size: c.CheckpointSize}, c.Compressed),
-			Participants: map[uint32]Participant{},
+			Participants: participants,
 			Evaluation:   NewEvaluation(),
 		}
 		s.Runs = append(s.Runs, run)

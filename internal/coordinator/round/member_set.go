@@ -5,6 +5,14 @@ import "math/bits"
 // MemberSet is a bitmap indexed by member id. Its JSON form takes under 700 bytes for 4,000 members.
 type MemberSet []byte
 
+// NewMemberSet returns the set of members.
+func NewMemberSet(members []uint32) (set MemberSet) {
+	for _, member := range members {
+		set.AddMember(member)
+	}
+	return set
+}
+
 // HasMember reports whether member is in the set.
 func (s MemberSet) HasMember(member uint32) bool {
 	return int(member/8) < len(s) && s[member/8]&(1<<(member%8)) != 0

@@ -54,11 +54,9 @@ func (m *Member) setSuspended(isSuspended bool) {
 
 // LoggedCounts are the quantities behind a member's audit limits.
 type LoggedCounts struct {
-	Refusals    int `json:"refusals,omitempty"`
-	Rotations   int `json:"rotations,omitempty"`
-	StateLosses int `json:"state_losses,omitempty"`
-	Rejoins     int `json:"rejoins,omitempty"`
-	StateMarks  int `json:"state_marks,omitempty"`
+	Refusals   int `json:"refusals,omitempty"`
+	Rotations  int `json:"rotations,omitempty"`
+	StateMarks int `json:"state_marks,omitempty"`
 	// Counted has each code with a record of counted refusals, and the count since that record.
 	Counted map[protocol.Code]uint64 `json:"counted,omitempty"`
 }
@@ -193,6 +191,7 @@ func (c *Enrol) computeDecision(s *State, command *Command) (decision, error) {
 		member.State = protocol.MemberActive
 		member.setSuspended(member.EnrolsSuspended)
 		member.EnrolsSuspended = false
+		s.markJoining(member.ID)
 		log(protocol.AuditRecord{Event: protocol.EventEnrolled, Member: member.ID, Detail: fmt.Sprintf("key %x", c.PublicKey)})
 	}}, nil
 }

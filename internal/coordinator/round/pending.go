@@ -117,9 +117,9 @@ func (r *Run) isMinimumUnreachable() bool {
 		return false
 	}
 	missingCount, isComplete := round.countMissingUpdates(), true
-	for member, weight := range round.Roster {
-		if !round.hasArrived(member) && !r.Participants[member].IsAbsent {
-			if isComplete = false; weight >= round.MinimumWeight {
+	for member := range round.Roster {
+		if !round.HasArrived(member) && !r.Participants[member].IsAbsent {
+			if isComplete = false; !round.Limited.HasMember(member) {
 				missingCount--
 			}
 		}

@@ -28,8 +28,16 @@ type Round struct {
 	HasKeyedChecksums bool `json:"has_keyed_checksums,omitzero"`
 	// AwaitsTrainers keeps Elapsed at 0 until a member is ready or sends an update.
 	AwaitsTrainers bool `json:"awaits_trainers,omitzero"`
-	// MinimumWeight is the smallest weight whose update counts towards minimum_updates.
-	MinimumWeight uint32 `json:"concealing_weight,omitzero"`
+	// Members were the run's members when the round was planned. Descriptor.QuorumCount is QuorumPercent of Present.
+	Members       MemberSet `json:"members,omitempty"`
+	Present       MemberSet `json:"present,omitempty"`
+	QuorumPercent int       `json:"quorum_percent,omitzero"`
+	// Limited have a weight limit in this round, so their updates do not count towards minimum_updates.
+	Limited MemberSet `json:"limited,omitempty"`
+	// Withdrawn have withdrawn for good between the planning and the opening.
+	Withdrawn MemberSet `json:"withdrawn,omitempty"`
+	// EstimatedMagnitude is the recipe's estimate for Descriptor.Plan.
+	EstimatedMagnitude float64 `json:"estimated_magnitude,omitzero"`
 	// IdleTime is the part of Elapsed in which too few members were in contact to save an update or, after
 	// Uploaders.Timeout, to complete the quorum.
 	IdleTime time.Duration `json:"idle_time,omitzero"`
@@ -90,38 +98,41 @@ type Opening struct {
 
 // NewOpening returns the decision to open next, which was planned from run and the members of state.
 func NewOpening(state *State, run *Run, next *Round) Opening {
-	return Opening{Next: next, SettingsRevision: run.SettingsRevision, MemberDigest: state.computeMemberDigest(run)}
+	return Opening{Next: next, SettingsRevision: run.SettingsRevision, MemberDigest: state.computeMemberDigest(run, next)}
 }
 
 func (o Opening) matchesRun(run *Run) bool {
 	return !run.Paused && run.Ending == "" && o.SettingsRevision == run.SettingsRevision
 }
 
-// AdmitsMember reports whether member may be in the roster of the round that follows the newest version.
-func (r *Run) AdmitsMember(member *Member) bool {
-	return member.State == protocol.MemberActive && r.IncludesMember(member.ID) && !r.Participants[member.ID].IsWithdrawn
-}
-
-// computeMemberDigest covers each decision about a member that determines the next roster of run and its weights.
-func (s *State) computeMemberDigest(run *Run) digest.Digest {
+// computeMemberDigest covers the decisions of the operator and of the screening that determine the roster of next, which may
+// be nil, and its weights. No request of a member changes it.
+func (s *State) computeMemberDigest(run *Run, next *Round) digest.Digest {
 	var content []byte
 	for _, member := range s.Members {
-		if run.AdmitsMember(member) {
-			content = fmt.Appendln(content, member.ID, member.ContractCount, run.Screening.State.IsWeightLimited(member.ID))
+		if next != nil && next.Members.HasMember(member.ID) {
+			content = fmt.Appendln(content, member.ID, member.State, member.ContractCount, run.Screening.State.IsWeightLimited(member.ID))
+		} else if run.IncludesMember(member.ID) && (member.State == protocol.MemberSuspended || member.EnrolsSuspended) {
+			content = fmt.Appendln(content, member.ID)
 		}
 	}
 	return digest.ComputeSHA256(content)
 }
 
 // openRound does nothing if an entry since the leader's decision has made it invalid. The leader then decides again.
+// A member that has withdrawn since then leaves the opened round, and one that has returned is in the next.
 func (s *State) openRound(run *Run, opening Opening) {
 	next := opening.Next
-	if next == nil || !opening.matchesRun(run) || opening.MemberDigest != s.computeMemberDigest(run) {
+	if next == nil || !opening.matchesRun(run) || opening.MemberDigest != s.computeMemberDigest(run, next) {
 		return
 	}
 	for id := range next.Roster {
-		if run.Participants[id].IsAbsent {
+		participant := run.Participants[id]
+		if participant.IsAbsent || participant.IsWithdrawn {
 			next.Uploaders.removeMember(id)
+		}
+		if participant.IsWithdrawn && !participant.IsDeclining {
+			next.Withdrawn.AddMember(id)
 		}
 	}
 	next.Saved = map[uint32]SavedUpdate{}

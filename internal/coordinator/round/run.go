@@ -80,6 +80,8 @@ type Participant struct {
 	// ArrivalTime is the part of its round, without Round.IdleTime, after which the member's last update arrived. That of a
 	// substitute does not count.
 	ArrivalTime time.Duration `json:"arrival_time,omitzero"`
+	// IsJoining is true from an enrolment during the run until the member is first ready, or withdraws.
+	IsJoining bool `json:"is_joining,omitzero"`
 	// IsAbsent is true while the member is out of contact or not ready to train.
 	IsAbsent         bool   `json:"is_absent,omitzero"`
 	IsWithdrawn      bool   `json:"is_withdrawn,omitzero"`
@@ -88,12 +90,22 @@ type Participant struct {
 	IsDeclining bool `json:"is_declining,omitzero"`
 	// IsAway is true if that withdrawal is an ordinary absence.
 	IsAway bool `json:"is_away,omitzero"`
+	// Logged counts the audit records that the member has caused since the run's last publication.
+	Logged RunLoggedCounts `json:"logged,omitzero"`
 
 	// Statistics come from the header of the last saved or pending update.
 	Statistics Statistics `json:"statistics,omitzero"`
+	// EstimatedMagnitude is that of the update's round.
+	EstimatedMagnitude float64 `json:"estimated_magnitude,omitzero"`
 
 	StateLossCount int                `json:"state_loss_count,omitempty"`
 	LastStateLoss  protocol.StateLoss `json:"last_state_loss,omitzero"`
+}
+
+// RunLoggedCounts are the quantities behind a member's audit limits in one run.
+type RunLoggedCounts struct {
+	StateLosses int `json:"state_losses,omitzero"`
+	Rejoins     int `json:"rejoins,omitzero"`
 }
 
 // Statistics are the self-reported values of an update header.

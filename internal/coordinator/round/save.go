@@ -68,7 +68,7 @@ func (c *Save) decideEligible(run *Run) (decision, error) {
 		_, err := c.DecideClosed(pending.Update.Digest)
 		return decision{result: round.deferUpdate(pending, round.countMissingSlots())}, err
 	}
-	update := PendingUpdate{Update: c.Update, IsNearlyEmpty: c.EntryCount < round.Descriptor.MinimumEntries || c.Weight < round.MinimumWeight}
+	update := PendingUpdate{Update: c.Update, IsNearlyEmpty: c.EntryCount < round.Descriptor.MinimumEntries || round.Limited.HasMember(c.Member)}
 	canCompete := !update.IsNearlyEmpty || round.Uploaders.Behind.HasMember(c.Member) || round.countMissingSlots() <= 0
 	update.HasSlot = canCompete && round.countFreeSlots(c.Member) > 0
 	missingCount := round.countMissingSlots()
@@ -85,7 +85,8 @@ func (c *Save) decideEligible(run *Run) (decision, error) {
 		}
 		// Statistics of pending updates count, or a step that makes every update nearly empty would never be corrected.
 		run.changeParticipant(c.Member, func(participant *Participant) {
-			if participant.Statistics = c.Statistics; round.Uploaders.Selected.HasMember(c.Member) || !round.needsSubstitutes() {
+			participant.Statistics, participant.EstimatedMagnitude = c.Statistics, round.EstimatedMagnitude
+			if round.Uploaders.Selected.HasMember(c.Member) || !round.needsSubstitutes() {
 				participant.ArrivalTime = max(1, round.Elapsed-round.IdleTime)
 			}
 		})
@@ -106,8 +107,8 @@ func (r *Round) deferUpdate(update PendingUpdate, missingCount int) Result {
 			"the update is pending: members that missed the last round have priority for the remaining slots of round %d; retry", r.Descriptor.Round)}
 	}
 	return Result{IsDeferred: true, Refusal: protocol.NewRefusal(protocol.CodeUnavailable,
-		"the update is pending: round %d saves none until minimum_updates (%d) members of weight %d or more have sent %d or more entries each, and %d are missing; retry",
-		r.Descriptor.Round, r.Descriptor.MinimumUpdates, max(1, r.MinimumWeight), r.Descriptor.MinimumEntries, missingCount)}
+		"the update is pending: round %d saves none until minimum_updates (%d) members without a weight limit have sent %d or more entries each, and %d are missing; retry",
+		r.Descriptor.Round, r.Descriptor.MinimumUpdates, r.Descriptor.MinimumEntries, missingCount)}
 }
 
 // RefuseUnopenedRound returns the refusal of an update for a round that has not opened.

@@ -46,6 +46,7 @@ func (r *Run) addParticipation(status *protocol.MemberStatus) {
 	status.SavedCount, status.EligibleCount, status.LastSavedRound = participant.SavedCount, participant.EligibleCount, participant.LastSavedRound
 	status.LongestMissedStreak, status.StateLossCount = participant.LongestMissedStreak, participant.StateLossCount
 	status.Withdrawn, status.Away, status.WithdrawalReason = participant.IsWithdrawn, participant.IsAway, participant.WithdrawalReason
+	status.Declining, status.IsJoining = participant.IsDeclining, participant.IsJoining
 	status.LossGain, status.WeightLimited = r.getLossGain(status.ID), r.Screening.State.IsWeightLimited(status.ID)
 	if participant.LastSavedRound > r.GetVersion() {
 		status.EligibleCount++ // SavedCount already includes the unpublished round.

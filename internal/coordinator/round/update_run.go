@@ -80,29 +80,18 @@ func (r *Run) hasSavedUpdates() bool {
 	return r.TrainedRoundCount > 0 || (r.Round != nil && len(r.Round.Saved) > 0)
 }
 
-// CountRunMembers returns the members that the next roster admits, those and the members that are away, and the suspended ones.
-func (s *State) CountRunMembers(run *Run) (rosterCount, availableCount, suspendedCount int) {
-	for _, member := range s.Members {
-		switch {
-		case !run.IncludesMember(member.ID):
-		case member.State == protocol.MemberSuspended:
-			suspendedCount++
-		case run.AdmitsMember(member):
-			rosterCount, availableCount = rosterCount+1, availableCount+1
-		case member.State == protocol.MemberActive && run.Participants[member.ID].IsAway:
-			availableCount++
-		}
-	}
-	return rosterCount, availableCount, suspendedCount
-}
-
 // checkMinimum compares the minimum_updates that settings give for the run's members with the present one.
 func (s *State) checkMinimum(run *Run, settings protocol.RunSettings) error {
 	if !run.hasSavedUpdates() {
 		return nil
 	}
-	_, availableCount, suspendedCount := s.CountRunMembers(run)
-	memberCount := availableCount + suspendedCount
+	availableCount := len(s.ListRunMembers(run))
+	memberCount := availableCount
+	for _, member := range s.Members {
+		if member.State == protocol.MemberSuspended && run.IncludesMember(member.ID) { // The operator can reinstate it.
+			memberCount++
+		}
+	}
 	_, previous := run.Settings.ComputeQuorum(memberCount)
 	switch _, next := settings.ComputeQuorum(memberCount); {
 	case next < previous && settings.MinimumUpdates == 0:

@@ -65,7 +65,8 @@ func (r *Round) HasTimedOut() bool { return r.Elapsed >= r.Uploaders.Timeout }
 // CountArrivedUpdates returns the number of saved and pending updates.
 func (r *Round) CountArrivedUpdates() int { return len(r.Saved) + len(r.Pending) }
 
-func (r *Round) hasArrived(member uint32) bool {
+// HasArrived reports whether the update of member is saved or pending.
+func (r *Round) HasArrived(member uint32) bool {
 	_, isSaved := r.Saved[member]
 	_, isPending := r.Pending[member]
 	return isSaved || isPending
@@ -84,7 +85,7 @@ func (r *Round) isOnStandby(member uint32) bool {
 
 // isUnselected reports whether a member of the roster is neither selected nor has sent its update.
 func (r *Round) isUnselected(member uint32) bool {
-	return r.Roster[member] > 0 && !r.Uploaders.Selected.HasMember(member) && !r.hasArrived(member)
+	return r.Roster[member] > 0 && !r.Uploaders.Selected.HasMember(member) && !r.HasArrived(member)
 }
 
 // deselectMember ends the turn of a member that will not upload in the unpublished round.
@@ -150,8 +151,8 @@ func (c *RecordContacts) computeDecision(s *State, _ *Command) (decision, error)
 			run.LeadTimes = *c.LeadTimes
 		}
 		for _, member := range c.Present {
-			run.changeParticipant(member, func(participant *Participant) { participant.IsAbsent = false })
-			if run.IsAwaitingTrainers() {
+			run.changeParticipant(member, func(participant *Participant) { participant.IsAbsent, participant.IsJoining = false, false })
+			if run.IsAwaitingTrainers() && run.AdmitsMember(s.GetMember(member)) {
 				run.Round.AwaitsTrainers = false
 			}
 		}

@@ -2,8 +2,9 @@ package round
 
 import "sparsemerge/internal/format/protocol"
 
-// rejoinLimit bounds the log entries and audit records that one member's temporary withdrawals add per version.
-const rejoinLimit = 16
+// A member may announce an absence until it has rejoined absenceLimit times since the run's last version, and decline until
+// declineLimit. That bounds its log entries and audit records. A return is never refused, because the run may need the member.
+const absenceLimit, declineLimit = 16, 32
 
 // Withdraw removes a member, at its own request, from the roster of every later round of a run.
 type Withdraw struct {
@@ -20,24 +21,26 @@ type Withdraw struct {
 
 func (c *Withdraw) computeDecision(s *State, _ *Command) (decision, error) {
 	run, err := s.FindRun(c.Run)
-	if err != nil || run.IsArchived {
+	if err == nil && run.IsArchived && c.IsAway { // The announcement has crossed the creation of the next run.
+		run = s.GetCurrentRun(run.Experiment)
+	}
+	if run == nil || run.IsArchived {
 		return decision{}, err
 	}
 	participant := run.Participants[c.Member]
 	if c.IsRejoin {
-		return c.decideRejoin(s, run)
+		return c.decideRejoin(run), nil
 	}
 	if isStronger := (participant.IsDeclining && !c.IsDecline) || (participant.IsAway && !c.IsAway); participant.IsWithdrawn && !isStronger {
 		return decision{}, nil
 	}
-	// The limit applies here and not to the return, without which a run might never publish another version.
-	if c.IsAway && s.GetMember(c.Member).Logged.Rejoins >= rejoinLimit {
-		return decision{}, refuseRejoinLimit()
+	if count := participant.Logged.Rejoins; (c.IsAway && count >= absenceLimit) || (c.IsDecline && count >= declineLimit) {
+		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "the member has rejoined %d times since the last version; wait for the next", count)
 	}
 	return newEffect(func(log auditor) {
 		run.changeParticipant(c.Member, func(participant *Participant) {
 			participant.IsWithdrawn, participant.IsDeclining, participant.WithdrawalReason = true, c.IsDecline, TruncateDetail(c.Reason)
-			participant.IsAway = c.IsAway
+			participant.IsAway, participant.IsJoining = c.IsAway, false
 		})
 		if c.IsDecline && run.Round != nil {
 			run.deselectMember(c.Member)
@@ -48,23 +51,15 @@ func (c *Withdraw) computeDecision(s *State, _ *Command) (decision, error) {
 	}), nil
 }
 
-func (c *Withdraw) decideRejoin(s *State, run *Run) (decision, error) {
-	member := s.GetMember(c.Member)
+func (c *Withdraw) decideRejoin(run *Run) decision {
 	if !run.Participants[c.Member].IsDeclining {
-		return decision{}, nil
-	}
-	if member.Logged.Rejoins >= rejoinLimit && !run.Participants[c.Member].IsAway {
-		return decision{}, refuseRejoinLimit()
+		return decision{}
 	}
 	return newEffect(func(log auditor) {
-		member.Logged.Rejoins++
+		run.changeParticipant(c.Member, func(participant *Participant) { participant.Logged.Rejoins++ })
 		run.cancelWithdrawal(c.Member)
 		log(protocol.AuditRecord{Event: protocol.EventRejoined, Run: run.ID, Round: run.GetVersion() + 1, Member: c.Member})
-	}), nil
-}
-
-func refuseRejoinLimit() error {
-	return protocol.NewRefusal(protocol.CodeConflict, "the member has rejoined %d times since the last version; wait for the next", rejoinLimit)
+	})
 }
 
 // cancelWithdrawal also follows a new invitation, because a thief may have withdrawn the member with its earlier key.
@@ -76,14 +71,16 @@ func (r *Run) cancelWithdrawal(member uint32) {
 	}
 }
 
-// closeWithoutDecliners closes the open round if it has the quorum of the members that have not declined it, or those are
-// too few to save an update. It would otherwise last until its deadline. The minimum is never lowered. Members that are
-// only away may return to the round, so it does not close empty unless another could open.
+// closeWithoutDecliners closes the open round if it has the quorum of the present members that have not left it, or its
+// roster has too few left to save an update. It would otherwise last until its deadline. The minimum is never lowered.
+// Members that are only away may return to the round, so it does not close empty unless another could open.
 func (s *State) closeWithoutDecliners(run *Run) {
-	round, remainingCount, awayCount := run.Round, 0, 0
+	round, remainingCount, presentCount, awayCount := run.Round, 0, 0, 0
 	for member := range round.Roster {
-		if participant := run.Participants[member]; round.hasArrived(member) || !participant.IsDeclining {
-			remainingCount++
+		if participant := run.Participants[member]; round.HasArrived(member) || (!participant.IsDeclining && !round.Withdrawn.HasMember(member)) {
+			if remainingCount++; round.Present.HasMember(member) {
+				presentCount++
+			}
 		} else if participant.IsAway {
 			awayCount++
 		}
@@ -91,7 +88,8 @@ func (s *State) closeWithoutDecliners(run *Run) {
 	if round.Closed || remainingCount == len(round.Roster) {
 		return
 	}
-	quorumCount, _ := run.Settings.ComputeQuorum(remainingCount)
+	minimumCount := max(1, round.Descriptor.MinimumUpdates)
+	quorumCount, _ := protocol.RunSettings{QuorumPercent: round.QuorumPercent, MinimumUpdates: minimumCount}.ComputeQuorum(presentCount)
 	if round.HasTimedOut() && round.CountArrivedUpdates() >= quorumCount {
 		run.endPriority()
 		run.settleUpdates()
@@ -100,22 +98,20 @@ func (s *State) closeWithoutDecliners(run *Run) {
 		round.Closed = round.Closed || (len(round.Saved) >= quorumCount && round.Uploaders.countPrioritySlots(0) == 0)
 		return
 	}
-	minimumCount := max(1, round.Descriptor.MinimumUpdates)
-	rosterCount, availableCount, _ := s.CountRunMembers(run)
-	round.Closed = remainingCount+awayCount < minimumCount || (remainingCount < minimumCount && rosterCount >= run.Settings.CountRequiredMembers(availableCount, false))
+	round.Closed = remainingCount+awayCount < minimumCount || (remainingCount < minimumCount && run.CanOpenRound(s.ListRunMembers(run), false))
 }
 
 // getDisclosure returns the disclosure that run offers to member.
 func (s *State) getDisclosure(run *Run, member *Member) *protocol.Disclosure {
-	otherCount := 0
+	var members MemberSet
 	if run.Round != nil {
-		otherCount = run.Round.Descriptor.RosterCount - int(min(1, run.Round.Roster[member.ID]))
+		members = run.Round.Members
 	} else {
-		for _, other := range s.Members {
-			if other != member && run.AdmitsMember(other) {
-				otherCount++
-			}
-		}
+		members = NewMemberSet(s.ListRunMembers(run))
 	}
-	return new(run.Settings.GetDisclosure(run.ID, otherCount+1))
+	memberCount := members.CountMembers()
+	if !members.HasMember(member.ID) {
+		memberCount++
+	}
+	return new(run.Settings.GetDisclosure(run.ID, memberCount))
 }

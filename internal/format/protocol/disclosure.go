@@ -1,5 +1,7 @@
 package protocol
 
+import "cmp"
+
 // EventRejoined is the audit event of the end of a temporary withdrawal.
 const EventRejoined = "member_rejoined"
 
@@ -7,7 +9,7 @@ const EventRejoined = "member_rejoined"
 // signed apart from the Descriptor, because a member decides on a run also while no round is open.
 type Disclosure struct {
 	Run RunID `json:"run" toml:"run"`
-	// RosterCount is the size of the roster with the member that receives the message.
+	// RosterCount counts the run's members, also those that are away or decline, and the one that receives the message.
 	RosterCount int `json:"roster_count" toml:"roster_count"`
 	// MinimumUpdates is the setting. If it is 0, QuorumPercent and RosterCount give the value.
 	MinimumUpdates    int     `json:"minimum_updates"              toml:"minimum_updates"`
@@ -27,17 +29,17 @@ func (s RunSettings) GetDisclosure(run RunID, rosterCount int) Disclosure {
 }
 
 // GetDisclosure returns the disclosure of the descriptor's round. A minimum that the default settings give for its
-// roster counts as derived.
+// members counts as derived.
 func (d *Descriptor) GetDisclosure() Disclosure {
-	disclosure := GetDefaultRunSettings().GetDisclosure(d.Run, d.RosterCount)
-	if minimum := max(1, d.MinimumUpdates); disclosure.ComputeMinimumUpdates(d.RosterCount) != minimum {
+	disclosure := GetDefaultRunSettings().GetDisclosure(d.Run, cmp.Or(d.MemberCount, d.RosterCount))
+	if minimum := max(1, d.MinimumUpdates); disclosure.ComputeMinimumUpdates(disclosure.RosterCount) != minimum {
 		disclosure.MinimumUpdates = minimum
 	}
 	disclosure.HasUnequalWeights, disclosure.Privacy = d.HasUnequalWeights, d.Privacy
 	return disclosure
 }
 
-// ComputeMinimumUpdates returns the fewest updates that a round saves if its roster has at most rosterCount members.
+// ComputeMinimumUpdates returns the fewest updates that a round saves if the run has at most rosterCount members.
 func (d Disclosure) ComputeMinimumUpdates(rosterCount int) int {
 	_, minimum := RunSettings{MinimumUpdates: d.MinimumUpdates, QuorumPercent: d.QuorumPercent}.ComputeQuorum(min(rosterCount, d.RosterCount))
 	return minimum

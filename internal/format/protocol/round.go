@@ -15,6 +15,10 @@ type Descriptor struct {
 	RosterCount  int           `json:"roster_count"`
 	QuorumCount  int           `json:"quorum_count"`
 	Plan         Plan          `json:"plan"`
+	// MemberCount counts the run's members, present or not, from which MinimumUpdates derives. PresentCount counts those
+	// from which QuorumCount derives. Both are absent in a round that a release before 0.7.0 has opened.
+	MemberCount  int `json:"member_count,omitzero"`
+	PresentCount int `json:"present_count,omitzero"`
 
 	DeadlineSeconds float64 `json:"deadline_seconds"`
 	TrainingSeconds float64 `json:"training_seconds"`

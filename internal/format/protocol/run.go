@@ -133,14 +133,19 @@ func (s RunSettings) ComputeQuorum(rosterCount int) (quorumCount, minimumUpdates
 	return max(quorumCount, min(minimumUpdates, rosterCount)), minimumUpdates
 }
 
-// CountRequiredMembers returns the number of members that a round needs. availableCount includes those that are away.
+// CountRequiredMembers returns the number of members that a round needs. memberCount counts all of the run's members.
 // The first round needs more, so that a later revocation or suspension does not halt the run.
-func (s RunSettings) CountRequiredMembers(availableCount int, isFirstRound bool) int {
-	_, minimumUpdates := s.ComputeQuorum(availableCount)
+func (s RunSettings) CountRequiredMembers(memberCount int, isFirstRound bool) int {
+	_, minimumUpdates := s.ComputeQuorum(memberCount)
 	if !isFirstRound {
 		return minimumUpdates
 	}
 	return max(minimumUpdates, s.MinimumMembers, cmp.Or(s.MinimumUpdates, LeastDerivedRoster))
+}
+
+// CountMissingMembers returns how many more of memberCount members the roster needs for a round to open.
+func (s RunSettings) CountMissingMembers(memberCount, rosterCount, awayCount int, isFirstRound bool) int {
+	return max(s.CountRequiredMembers(memberCount, false), s.CountRequiredMembers(memberCount, isFirstRound)-awayCount) - rosterCount
 }
 
 // ValidateFields names the first setting that is out of range.

@@ -179,6 +179,10 @@ type MemberStatus struct {
 	WithdrawalReason string `json:"withdrawal_reason,omitempty"`
 	// Away is true with Withdrawn if the member has announced an ordinary absence, from which it returns by itself.
 	Away bool `json:"away,omitempty"`
+	// Declining is true with Withdrawn if the withdrawal is temporary.
+	Declining bool `json:"declining,omitempty"`
+	// IsJoining is true if the member has enrolled during the run, and has not been ready yet.
+	IsJoining bool `json:"joining,omitempty"`
 	// WeightLimited is true while screening lowers the member's weight in the rosters of the run.
 	WeightLimited bool `json:"weight_limited,omitempty"`
 	MemberActivity

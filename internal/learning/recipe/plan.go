@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 
+	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/statistics"
 )
@@ -31,25 +32,29 @@ const (
 	probingFactor, probingRoundCount = 8, 2
 	// calibratedMargin replaces initialMargin where the estimate is close, because no screening precedes round 1.
 	calibratedMargin = 1.5
-	// rosterMargin is the largest ratio between the median of the reports and that of the whole roster.
+	// rosterMargin is the largest ratio between the median of the roster's reports and that of all the run's members.
 	rosterMargin = 2
 	// leastNormPerMagnitude keeps false norms from setting a bound that admits too few entries. Half of a selection
 	// reaches its median, so its true value is at least 0.7.
 	leastNormPerMagnitude = 0.4
-	// Each coarse round after the first divides the step by refinementFactor, up to maximumRefinementCount times.
-	refinementFactor, maximumRefinementCount = 16, 12
+	// Each coarse round after the first divides the step by refinementFactor, until the largest level is
+	// leastLevelRange times the median magnitude. A minority can cause coarse rounds, and the others' entries must still fit.
+	refinementFactor, leastLevelRange = 16, 2
 
 	// Statistics count once more than one in minimumReportingDivisor members have reported, so that a few hostile
 	// members who alone made an early deadline cannot set the bounds.
 	minimumReportingDivisor = 4
 )
 
-// Statistics are a roster member's weight and its latest signed statistics.
+// Statistics are a member's weight and its latest signed statistics.
 type Statistics struct {
 	Weight   uint32
 	Reported bool
 	// Magnitude and Norm are the median absolute value and the L2 norm of the selected entries, unweighted and unclipped.
 	Magnitude, Norm float64
+	// EarlierEstimate, unless 0, is EstimateInitialMagnitude for the round of an old report. Such a report is scaled as the
+	// estimate has changed since, so that it follows the annealing.
+	EarlierEstimate float64
 }
 
 // RoundInput is what PlanRound knows about the run.
@@ -60,17 +65,14 @@ type RoundInput struct {
 	// Progress is the share of the run, from 0 to 1, that precedes the round. In a run with a duration it follows the
 	// time, and TotalRoundCount is an estimate.
 	Progress float64
-	Members  []Statistics
+	// Members are those of the roster, and OtherMembers the rest of the run's members.
+	Members, OtherMembers []Statistics
 	// IsPrivate is true if the run requires differential privacy.
 	IsPrivate bool
-	// Limit has upper limits of the median weight, magnitude and norm. A field that is 0 limits nothing.
+	// Limit has upper limits of the median weight, and of the magnitude from which the step derives. A field that is 0 limits nothing.
 	Limit Statistics
 	// CoarseRoundCount counts the rounds since the last trained one that were empty although enough updates arrived.
 	CoarseRoundCount int
-}
-
-func (i RoundInput) hasEnoughReports(reportCount int) bool {
-	return reportCount > len(i.Members)/minimumReportingDivisor
 }
 
 // PlanRound returns the plan of the next round. settings must be valid. The step and the bounds derive from the members'
@@ -90,37 +92,32 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	plan.DeltaBound = settings.DeltaBoundRatio * anneal * state.InitialRMS * math.Sqrt(float64(input.ParameterCount))
 
 	rootEntryCount := math.Sqrt(float64(plan.CountSelectedEntries(input.ParameterCount)))
-	magnitude := EstimateInitialMagnitude(plan)
+	estimate := EstimateInitialMagnitude(plan)
+	magnitudes, norms := input.collectReports(estimate)
 	if !state.IsCalibrated && plan.LocalDivergence > 0 {
-		magnitude /= math.Pow(probingFactor, float64(max(0, probingRoundCount-input.TrainedRoundCount)))
+		estimate /= math.Pow(probingFactor, float64(max(0, probingRoundCount-input.TrainedRoundCount)))
 	}
-	norm := magnitude * normPerMagnitude * rootEntryCount
-	var weights, magnitudes, norms []float64
-	for _, member := range input.Members {
-		weights = append(weights, float64(max(1, member.Weight)))
-		if member.Reported && member.Magnitude > 0 {
-			magnitudes, norms = append(magnitudes, member.Magnitude), append(norms, member.Norm)
-		}
-	}
-	if input.hasEnoughReports(len(magnitudes)) {
-		magnitude, norm = input.combineReports(magnitudes, magnitude), input.combineReports(norms, norm)
-	}
-	margin := 1.0
-	switch {
-	case 2*len(magnitudes) > len(input.Members):
-	case state.IsCalibrated && !input.IsPrivate:
+	margin := float64(initialMargin)
+	if state.IsCalibrated && !input.IsPrivate {
 		margin = calibratedMargin
-	default:
-		margin = initialMargin
 	}
-	magnitude = clampValue(applyLimit(magnitude, input.Limit.Magnitude), settings.MinimumMagnitude, settings.MaximumMagnitude)
-	norm = clampValue(applyLimit(norm, input.Limit.Norm), magnitude*max(1, leastNormPerMagnitude*rootEntryCount), settings.MaximumMagnitude*rootEntryCount)
+	clampMagnitude := func(value float64) float64 {
+		return clampValue(value, settings.MinimumMagnitude, settings.MaximumMagnitude)
+	}
+	magnitude, largestMagnitude := clampMagnitude(magnitudes.combineReports(estimate, 1)), clampMagnitude(magnitudes.combineReports(estimate, margin))
+	norm := norms.combineReports(estimate*normPerMagnitude*rootEntryCount, margin)
+	norm = clampValue(norm, largestMagnitude*max(1, leastNormPerMagnitude*rootEntryCount), settings.MaximumMagnitude*rootEntryCount)
+
+	var weights []float64
+	for _, member := range slices.Concat(input.Members, input.OtherMembers) {
+		weights = append(weights, float64(max(1, member.Weight)))
+	}
 	medianWeight := max(1, applyLimit(statistics.ComputeMedian(weights), float64(input.Limit.Weight)))
-	refinementCount := min(max(0, input.CoarseRoundCount-1), maximumRefinementCount)
-	plan.Step = settings.StepRatio * magnitude * medianWeight / math.Pow(refinementFactor, float64(refinementCount))
+	step := settings.StepRatio * clampMagnitude(applyLimit(magnitude, input.Limit.Magnitude)) / math.Pow(refinementFactor, float64(max(0, input.CoarseRoundCount-1)))
+	plan.Step = max(step, leastLevelRange*magnitude/codec.MaximumLevel) * medianWeight
 	plan.ReferenceWeight = medianWeight * max(1, settings.StepRatio/2)
-	plan.NormBound = settings.NormBoundRatio * margin * norm
-	plan.EntryBound = settings.EntryBoundRatio * margin * magnitude
+	plan.NormBound = settings.NormBoundRatio * norm
+	plan.EntryBound = settings.EntryBoundRatio * largestMagnitude
 	return plan
 }
 
@@ -131,10 +128,43 @@ func EstimateInitialMagnitude(plan Plan) float64 {
 
 func applyLimit(value, limit float64) float64 { return min(value, cmp.Or(limit, value)) }
 
-// combineReports returns the median of reports. A minority can be most of the members that have reported, so that median
-// is kept near the median of the whole roster, in which each missing report counts as estimate.
-func (i RoundInput) combineReports(reports []float64, estimate float64) float64 {
-	median := statistics.ComputeMedian(reports)
-	rosterMedian := statistics.ComputeMedian(append(slices.Repeat([]float64{estimate}, len(i.Members)-len(reports)), reports...))
-	return clampValue(median, rosterMedian/rosterMargin, rosterMedian*rosterMargin)
+// reportSet has one statistic of the members that have reported it.
+type reportSet struct {
+	// roster is a part of all. memberCount also counts the run's members without a report.
+	roster, all []float64
+	memberCount int
+}
+
+// collectReports omits a magnitude of 0, which comes from an empty residual.
+func (i RoundInput) collectReports(estimate float64) (magnitudes, norms reportSet) {
+	members := slices.Concat(i.Members, i.OtherMembers)
+	magnitudes.memberCount, norms.memberCount = len(members), len(members)
+	for index, member := range members {
+		if !member.Reported || member.Magnitude <= 0 {
+			continue
+		}
+		factor := estimate / cmp.Or(member.EarlierEstimate, estimate)
+		magnitudes.all, norms.all = append(magnitudes.all, factor*member.Magnitude), append(norms.all, factor*member.Norm)
+		if index < len(i.Members) {
+			magnitudes.roster, norms.roster = append(magnitudes.roster, factor*member.Magnitude), append(norms.roster, factor*member.Norm)
+		}
+	}
+	return magnitudes, norms
+}
+
+// combineReports returns the median of the roster's reports. A minority can be most of those, so it is kept near the median
+// of all the run's members, in which each missing report counts as estimate. Until most have reported, the true value may
+// be margin times estimate.
+func (r reportSet) combineReports(estimate, margin float64) float64 {
+	if len(r.all) <= r.memberCount/minimumReportingDivisor {
+		return margin * estimate
+	}
+	if 2*len(r.all) > r.memberCount {
+		margin = 1
+	}
+	computeMemberMedian := func(missing float64) float64 {
+		return statistics.ComputeMedian(append(slices.Repeat([]float64{missing}, r.memberCount-len(r.all)), r.all...))
+	}
+	lowest, highest := computeMemberMedian(estimate), computeMemberMedian(margin*estimate)
+	return clampValue(cmp.Or(statistics.ComputeMedian(r.roster), lowest), lowest/rosterMargin, highest*rosterMargin)
 }

@@ -30,9 +30,6 @@ const (
 	maximumCredit = 0.25
 )
 
-// MaximumDivisor divides the weight of a member with the maximum evidence.
-const MaximumDivisor = leastDivisor * leastDivisor
-
 // State is the replicated state of the screening. The zero value starts a run. No function modifies a State.
 type State struct {
 	// EvidenceSums holds the members whose cumulative evidence is above 0.
@@ -122,6 +119,9 @@ func computeEvidence(score Score) (opposition, repetition float64) {
 	// Opposition counts only while the median member agrees, because honest members oppose each other once the model has
 	// learned what they have in common.
 	opposition = min((opposition-allowance)/oppositionRange, score.MedianAgreement-agreementAllowance)
+	if score.IsOppositionUnconfirmed {
+		opposition = min(opposition, 0)
+	}
 	return opposition, (score.Repetition - repetitionAllowance) / repetitionRange
 }
 

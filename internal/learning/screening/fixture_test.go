@@ -64,6 +64,11 @@ func (s scenario) checkSeeds(t *testing.T, name string, checkOutcome func(t *tes
 // runRounds builds the updates as agents do, with error feedback and decay. A round saves the 60% of its roster that have waited
 // longest, among equals the cohort, and further members until minimumUpdates have no weight limit.
 func (s scenario) runRounds(t *testing.T, seed uint64, decay float32) outcome {
+	return s.runShift(t, seed, decay, 0)
+}
+
+// runShift is runRounds in a run with awayCount further members, which send nothing.
+func (s scenario) runShift(t *testing.T, seed uint64, decay float32, awayCount int) outcome {
 	p, err := codec.NewPartitioning(parameterCount)
 	require.NoError(t, err)
 	random := rand.New(rand.NewPCG(seed, 2))
@@ -106,7 +111,8 @@ func (s scenario) runRounds(t *testing.T, seed uint64, decay float32) outcome {
 			}
 			updates = append(updates, testUpdate{screening.Update{Member: member, SavedCount: savedCounts[member]}, payload})
 		}
-		scores, err := scoreRound(scorer, p, state, updates, len(slices.DeleteFunc(roster, state.IsWeightLimited)))
+		senderCount := len(slices.DeleteFunc(roster, state.IsWeightLimited))
+		scores, err := scoreRound(scorer, p, state, updates, screening.Population{MemberCount: senderCount + awayCount, SenderCount: senderCount})
 		require.NoError(t, err)
 		state = screening.AccumulateEvidence(state, scores)
 		for member := range state.EvidenceSums {
@@ -123,8 +129,12 @@ type testUpdate struct {
 	payload []byte
 }
 
+func newFullPopulation(memberCount int) screening.Population {
+	return screening.Population{MemberCount: memberCount, SenderCount: memberCount}
+}
+
 // scoreRound measures the updates in this goroutine.
-func scoreRound(scorer *screening.Scorer, p *codec.Partitioning, state screening.State, updates []testUpdate, memberCount int) (_ []screening.Score, err error) {
+func scoreRound(scorer *screening.Scorer, p *codec.Partitioning, state screening.State, updates []testUpdate, population screening.Population) (_ []screening.Score, err error) {
 	members, parsed := make([]screening.Update, len(updates)), make([]*codec.Update, len(updates))
 	for index, update := range updates {
 		members[index] = update.Update
@@ -132,7 +142,7 @@ func scoreRound(scorer *screening.Scorer, p *codec.Partitioning, state screening
 			return nil, err
 		}
 	}
-	return scorer.ScoreRound(state, members, memberCount, func(sample screening.Sample, candidates []int) (screening.Report, error) {
+	return scorer.ScoreRound(state, members, population, func(sample screening.Sample, candidates []int) (screening.Report, error) {
 		references, indices, err := screening.SelectReferences(p, sample, len(candidates), func(start, end int) (batch []*codec.Update, _ error) {
 			for _, index := range candidates[start:end] {
 				batch = append(batch, parsed[index])

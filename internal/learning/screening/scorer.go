@@ -33,6 +33,8 @@ const (
 	// For a member's first earlyUpdateCount updates, in which honest members still agree, the deviation is therefore
 	// multiplied by 1 - deviationCorrection/n, and the mean does not limit MedianAgreement.
 	deviationCorrection, earlyUpdateCount = 4, 12
+	// missingCosine is assumed for a member that sends nothing. An honest member reaches it only if the bounds clip it.
+	missingCosine = 0.3
 )
 
 // Update is one saved update of a published round.
@@ -40,6 +42,11 @@ type Update struct {
 	Member uint32
 	// SavedCount is the number of the member's saved updates in the run, including this one.
 	SavedCount int
+}
+
+// Population counts the run's members without a weight limit, and those of them that send updates.
+type Population struct {
+	MemberCount, SenderCount int
 }
 
 // Report has the results of SelectReferences, and of References.MeasureUpdate for some updates.
@@ -68,6 +75,8 @@ type Score struct {
 	// Repetition is the cosine with the member's previous update in the same partitions, minus that of the median member
 	// if that is positive. It is 0 without a previous update.
 	Repetition float64
+	// IsOppositionUnconfirmed is true if members send nothing, and those that the update opposes are no majority of the run's.
+	IsOppositionUnconfirmed bool
 }
 
 // FormatReason describes the score that has limited a member's weight, for the audit log.
@@ -92,11 +101,18 @@ type memberHistory struct {
 	// zScores is keyed by the other member, and sketches by partition.
 	zScores  map[uint32]float64
 	sketches map[int]*SignSketch
+	// oppositions has the latest comparison with each of the last referenceLimit peers, oldest first.
+	oppositions []peerOpposition
 	// medianZScore has the standard error samplingError if all signs are random.
 	medianZScore, samplingError, meanZScore float64
 	// cosine is that of the last update that had a previous one in its partitions, or NaN. Without the earlier values,
 	// a member that is saved in every round would often be the only one with a cosine, and so the median member.
 	cosine float64
+}
+
+type peerOpposition struct {
+	peer      uint32
+	isOpposed bool
 }
 
 // NewScorer returns a Scorer without history. Members must not be able to predict random.
@@ -105,31 +121,32 @@ func NewScorer(partitioning *codec.Partitioning, random *rand.Rand) *Scorer {
 }
 
 // ScoreRound scores the updates that have an entry in the sample. The members that state limits are scored, but nobody is
-// compared with them, so that they cover no accomplice. memberCount is the number of the roster's other members.
-func (s *Scorer) ScoreRound(state State, updates []Update, memberCount int, measure MeasureFunc) ([]Score, error) {
+// compared with them, so that they cover no accomplice.
+func (s *Scorer) ScoreRound(state State, updates []Update, population Population, measure MeasureFunc) ([]Score, error) {
 	if s.roundCount%sampleRoundCount == 0 {
 		s.drawSample()
 	}
 	s.state = state
 	s.roundCount++
-	scores, err := s.compareUpdates(updates, min(minimumPeerCount, memberCount-1), measure)
+	scores, err := s.compareUpdates(updates, min(minimumPeerCount, population.SenderCount-1), measure)
 	if err != nil {
 		return nil, err
 	}
 	center := s.computeMemberMedian(func(history *memberHistory) float64 { return history.medianZScore })
 	deviation := deviationRatio * s.computeMemberMedian(func(history *memberHistory) float64 { return math.Abs(history.medianZScore - center) })
 	meanCenter := s.computeMemberMedian(func(history *memberHistory) float64 { return history.meanZScore })
-	medianCosine := s.computeMemberMedian(func(history *memberHistory) float64 { return history.cosine })
+	medianCosine := s.computeMedianCosine(population)
 	for index := range scores {
 		score := &scores[index]
 		history := s.histories[score.Member]
 		unit, medianAgreement := deviation, min(center, meanCenter)
 		if score.SavedCount <= earlyUpdateCount {
-			unit *= 1 - deviationCorrection/float64(max(1, memberCount))
+			unit *= 1 - deviationCorrection/float64(max(1, population.SenderCount))
 			medianAgreement = center
 		}
 		unit = max(unit, history.samplingError)
 		score.Agreement, score.MedianAgreement = history.medianZScore/unit, medianAgreement/unit
+		score.IsOppositionUnconfirmed = population.SenderCount < population.MemberCount && !s.opposesMajority(history, population)
 		if score.Repetition -= max(0, medianCosine); math.IsNaN(score.Repetition) {
 			score.Repetition = 0
 		}
@@ -189,8 +206,11 @@ func (s *Scorer) compareWithPeers(member uint32, measurement *Measurement, refer
 	for index, peer := range references {
 		if peer != member {
 			history.zScores[peer] = measurement.ZScores[index]
+			history.oppositions = slices.DeleteFunc(history.oppositions, func(earlier peerOpposition) bool { return earlier.peer == peer })
+			history.oppositions = append(history.oppositions, peerOpposition{peer, measurement.ZScores[index] < 0})
 		}
 	}
+	history.oppositions = slices.Delete(history.oppositions, 0, max(0, len(history.oppositions)-referenceLimit))
 	zScores := slices.Collect(maps.Values(history.zScores))
 	history.meanZScore = 0
 	for _, zScore := range zScores {
@@ -204,13 +224,36 @@ func (s *Scorer) compareWithPeers(member uint32, measurement *Measurement, refer
 	history.medianZScore, history.samplingError = statistics.ComputeMedian(zScores), medianErrorRatio/math.Sqrt(float64(peerCount))
 }
 
-// computeMemberMedian returns the median over the members without a weight limit whose value is not NaN.
+// opposesMajority reports whether a member opposes most of the population. The senders can be a hostile minority's, so every
+// member without a comparison counts as agreeing. Beyond referenceLimit senders, the comparisons are a sample of them.
+func (s *Scorer) opposesMajority(history *memberHistory, population Population) bool {
+	opposedCount := 0
+	for _, comparison := range history.oppositions {
+		if comparison.isOpposed && !s.state.IsWeightLimited(comparison.peer) {
+			opposedCount++
+		}
+	}
+	return 2*opposedCount*max(referenceLimit, population.SenderCount-1) >= population.MemberCount*referenceLimit
+}
+
+// computeMedianCosine returns the median cosine of the population, in which those that send nothing have missingCosine.
+func (s *Scorer) computeMedianCosine(population Population) float64 {
+	cosines := s.listMemberValues(func(history *memberHistory) float64 { return history.cosine })
+	missingCount := len(cosines) * (population.MemberCount - population.SenderCount) / max(1, population.SenderCount)
+	senderMedian := statistics.ComputeMedian(cosines)
+	return max(senderMedian, statistics.ComputeMedian(append(cosines, slices.Repeat([]float64{missingCosine}, min(missingCount, len(cosines)+1))...)))
+}
+
 func (s *Scorer) computeMemberMedian(getValue func(*memberHistory) float64) float64 {
-	var values []float64
+	return statistics.ComputeMedian(s.listMemberValues(getValue))
+}
+
+// listMemberValues returns the values of the members without a weight limit, except NaN.
+func (s *Scorer) listMemberValues(getValue func(*memberHistory) float64) (values []float64) {
 	for member, history := range s.histories {
 		if !s.state.IsWeightLimited(member) {
 			values = append(values, getValue(history))
 		}
 	}
-	return statistics.ComputeMedian(slices.DeleteFunc(values, math.IsNaN))
+	return slices.DeleteFunc(values, math.IsNaN)
 }

@@ -130,7 +130,7 @@ func TestAgreementDependsOnlyOnSignsAndOnMostOtherUpdates(t *testing.T) {
 	for member, level := range []int32{-30, 1, 2, 3, 1} {
 		updates = append(updates, createUpdate(t, p, uint32(member), 0, level, 0))
 	}
-	scores, err := scoreRound(screening.NewScorer(p, rand.New(rand.NewPCG(5, 6))), p, screening.State{}, updates, len(updates))
+	scores, err := scoreRound(screening.NewScorer(p, rand.New(rand.NewPCG(5, 6))), p, screening.State{}, updates, newFullPopulation(len(updates)))
 	require.NoError(t, err)
 	const agreement = 20 / (1.25 / 2) // The z-score of 400 equal signs, over the standard error of a median of 4.
 	expected := []screening.Score{{Member: 0, SavedCount: 1, Agreement: -agreement, MedianAgreement: agreement}}
@@ -148,7 +148,7 @@ func TestRepetitionIsMeasuredWhileTheOtherMembersSendNewPartitions(t *testing.T)
 	for _, other := range []struct{ stripe, negatedCount int }{{0, 0}, {0, 400}, {1, 0}} {
 		scores, err := scoreRound(scorer, p, screening.State{}, []testUpdate{
 			createUpdate(t, p, 0, 0, 1, 0), createUpdate(t, p, 1, other.stripe, 1, other.negatedCount), createUpdate(t, p, 2, other.stripe, 1, other.negatedCount),
-		}, 3)
+		}, newFullPopulation(3))
 		require.NoError(t, err)
 		repetitions = append(repetitions, scores[slices.IndexFunc(scores, func(score screening.Score) bool { return score.Member == 0 })].Repetition)
 	}
@@ -168,7 +168,7 @@ func TestSampleChangesEvery64Rounds(t *testing.T) {
 	var previous map[uint32]bool
 	var changeRounds []int
 	for round := 1; round <= 130; round++ {
-		scores, err := scoreRound(scorer, p, screening.State{}, updates, len(updates))
+		scores, err := scoreRound(scorer, p, screening.State{}, updates, newFullPopulation(len(updates)))
 		require.NoError(t, err)
 		require.InEpsilon(t, len(updates)/4, len(scores), 0.25)
 		members := map[uint32]bool{}
@@ -201,7 +201,7 @@ func BenchmarkScoreRoundOf240Updates(b *testing.B) {
 	scorer := screening.NewScorer(p, random)
 	b.ReportAllocs()
 	for b.Loop() {
-		_, err := scoreRound(scorer, p, screening.State{}, updates, 400)
+		_, err := scoreRound(scorer, p, screening.State{}, updates, newFullPopulation(400))
 		require.NoError(b, err)
 	}
 }

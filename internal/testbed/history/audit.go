@@ -47,9 +47,7 @@ func (s *AuditSummary) AddRecord(record protocol.AuditRecord) {
 }
 
 // CheckAudit compares the whole audit log with what clients observed. Call it after the last version is checked.
-//
-// A member's refusals beyond a per-round limit are only counted by code. So a refused member must have a record, and each
-// code that it received must have a record of that member or a count.
+// Each code that a member has received must have a record of that member, or a count if the refusal only asks for a retry.
 func (c *Checker) CheckAudit(summary *AuditSummary) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -63,7 +61,7 @@ func (c *Checker) CheckAudit(summary *AuditSummary) {
 	}
 	for id, member := range c.members {
 		for code, count := range member.refusalCounts {
-			if logged := summary.refusalCounts[id]; logged[code] == 0 && (logged == nil || summary.unlistedCounts[code] == 0) {
+			if logged := summary.refusalCounts[id]; logged[code] == 0 && (logged == nil || !code.IsRetryable() || summary.unlistedCounts[code] == 0) {
 				c.addViolation(AuditLog, "member %d was refused %d times with %s, but the audit log has no record of it", id, count, code)
 			}
 		}

@@ -91,12 +91,12 @@ func (c *Checker) checkMinimumUpdates(manifest protocol.Manifest, entryCounts []
 	}
 }
 
-// computeMinimumUpdates applies the documented default: half the quorum, from 4 to 20. Members that are away count too, so
-// the descriptor may have any value up to that of all registered members. descriptor may be nil.
+// computeMinimumUpdates applies the documented default: half the quorum, from 4 to 20, for all the run's members.
+// descriptor may be nil.
 func (c *Checker) computeMinimumUpdates(descriptor *protocol.Descriptor) int {
 	if c.config.MinimumUpdates > 0 || descriptor == nil {
 		return cmp.Or(c.config.MinimumUpdates, 4)
 	}
 	deriveMinimum := func(memberCount int) int { return min(max((memberCount*c.config.QuorumPercent+199)/200, 4), 20) }
-	return max(deriveMinimum(descriptor.RosterCount), min(descriptor.MinimumUpdates, deriveMinimum(len(c.members))))
+	return deriveMinimum(max(descriptor.MemberCount, descriptor.RosterCount))
 }

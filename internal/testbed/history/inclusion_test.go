@@ -60,24 +60,24 @@ func TestCheckerAcceptsOnlyTheDocumentedWeights(t *testing.T) {
 		weight  uint32
 		isValid bool
 	}{
-		"a tenth":                         {[]string{limit}, 100, true},
-		"a hundredth":                     {[]string{limit, ""}, 10, true},
-		"roster precedes the limit":       {[]string{limit}, 1000, true},
-		"full in a later round":           {[]string{limit, ""}, 1000, false},
-		"roster follows the restoration":  {[]string{limit, restore}, 1000, true},
-		"roster precedes the restoration": {[]string{limit, restore}, 100, true},
-		"limited again":                   {[]string{limit, restore, "", limit}, 100, true},
-		"never limited":                   {[]string{""}, 100, false},
-		"a half":                          {[]string{limit}, 500, false},
-		"a fiftieth":                      {[]string{limit}, 20, true},
-		"above a tenth":                   {[]string{limit}, 101, false},
-		"below a hundredth":               {[]string{limit}, 9, false},
+		"a tenth":                         {[]string{limit}, 1000, true},
+		"a hundredth":                     {[]string{limit, ""}, 100, true},
+		"roster precedes the limit":       {[]string{limit}, 10000, true},
+		"full in a later round":           {[]string{limit, ""}, 10000, false},
+		"roster follows the restoration":  {[]string{limit, restore}, 10000, true},
+		"roster precedes the restoration": {[]string{limit, restore}, 1000, true},
+		"limited again":                   {[]string{limit, restore, "", limit}, 1000, true},
+		"never limited":                   {[]string{""}, 1000, false},
+		"a half":                          {[]string{limit}, 5000, false},
+		"a fiftieth":                      {[]string{limit}, 200, true},
+		"above a tenth":                   {[]string{limit}, 1001, false},
+		"below a hundredth":               {[]string{limit}, 99, false},
 		"its contract count":              {[]string{limit}, 5000, false},
-		"after the restoration":           {[]string{limit, restore, ""}, 100, false},
+		"after the restoration":           {[]string{limit, restore, ""}, 1000, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newTestHistory(t)
-			h.config.WeightCapRatio, h.weights = 1, map[uint32]uint32{1: 1000, 2: 1000, 3: 1000}
+			h.config.WeightCapRatio, h.weights = 1, map[uint32]uint32{1: equalWeight, 2: equalWeight, 3: equalWeight}
 			for id, member := range h.members {
 				member.Weight = 6000 - 1000*id
 			}
@@ -94,9 +94,9 @@ func TestCheckerAcceptsOnlyTheDocumentedWeights(t *testing.T) {
 }
 
 func TestCheckerRequiresOneEqualWeightInAnIncompleteRoster(t *testing.T) {
-	for weight, expected := range map[uint32][]Guarantee{20: nil, 10: {WeightedSum}} {
+	for weight, expected := range map[uint32][]Guarantee{equalWeight: nil, 10: {WeightedSum}} {
 		h := newTestHistory(t)
-		h.config.WeightCapRatio, h.weights = 1, map[uint32]uint32{2: 20, 3: 20, 4: weight}
+		h.config.WeightCapRatio, h.weights = 1, map[uint32]uint32{2: equalWeight, 3: equalWeight, 4: weight}
 		h.getRound(1).descriptor.RosterCount--
 		h.publishUpdates(h.saveUpdates(2, 3, 4)...)
 		require.Equal(t, expected, h.listViolatedGuarantees())

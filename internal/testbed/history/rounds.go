@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -33,6 +34,8 @@ type roundRecord struct {
 	absentMembers map[uint32]bool
 	// referenceWeight is the result of checkWeights.
 	referenceWeight uint32
+	// savedCount is known once the round is checked.
+	savedCount int
 }
 
 // getRound requires c.mutex.
@@ -145,6 +148,7 @@ func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 	round, savedCount := manifest.Version, len(manifest.Updates)
 	record, previous := c.getRound(round), c.getRound(round-1)
 	record.observeOpen(previous.openAfter)
+	record.savedCount = savedCount
 	descriptor := record.descriptor
 	if descriptor == nil {
 		return // No client was connected during the round.
@@ -152,8 +156,13 @@ func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 	if descriptor.Plan != manifest.Plan {
 		c.addViolation(WeightedSum, "version %d has plan %+v, but its descriptor had %+v", round, manifest.Plan, descriptor.Plan)
 	}
-	if expected := max((descriptor.RosterCount*c.config.QuorumPercent+99)/100, min(c.computeMinimumUpdates(descriptor), descriptor.RosterCount)); descriptor.QuorumCount != expected {
-		c.addViolation(RoundClose, "round %d has quorum %d for %d members, expected %d", round, descriptor.QuorumCount, descriptor.RosterCount, expected)
+	presentCount := cmp.Or(descriptor.PresentCount, descriptor.RosterCount)
+	if least := previous.savedCount - (len(c.members) - descriptor.RosterCount); presentCount < least || presentCount > descriptor.RosterCount {
+		c.addViolation(RoundClose, "round %d counts %d members as present, expected from the %d that the previous round saved to its roster of %d",
+			round, presentCount, least, descriptor.RosterCount)
+	}
+	if expected := max((presentCount*c.config.QuorumPercent+99)/100, min(c.computeMinimumUpdates(descriptor), descriptor.RosterCount)); descriptor.QuorumCount != expected {
+		c.addViolation(RoundClose, "round %d has quorum %d for %d members, expected %d", round, descriptor.QuorumCount, presentCount, expected)
 	}
 	// The period runs from the close of the previous round to the close of this one.
 	deadline := protocol.ConvertSeconds(descriptor.DeadlineSeconds)
@@ -163,7 +172,7 @@ func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 		return hasRead && !isInRoster // RosterCount already lacks it.
 	})
 	if absentCount := len(record.absentMembers); absentCount > 0 {
-		quorumCount = ((descriptor.RosterCount-absentCount)*c.config.QuorumPercent + 99) / 100
+		quorumCount = ((presentCount-absentCount)*c.config.QuorumPercent + 99) / 100
 		if savedCount == 0 && descriptor.RosterCount-absentCount < descriptor.MinimumUpdates { // The next shift needs a new roster.
 			quorumCount = 0
 		}

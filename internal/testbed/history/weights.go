@@ -11,6 +11,9 @@ import (
 // A limited weight lies between the reference weight divided once and twice by weightLimitDivisor.
 const weightLimitDivisor = 10
 
+// equalWeight is the documented weight of each member in a run with equal weights.
+const equalWeight = 10_000
+
 // roundRange is an inclusive range of rounds.
 type roundRange struct{ first, last uint32 }
 
@@ -63,27 +66,25 @@ func (c *Checker) checkWeights(manifest protocol.Manifest) (reference uint32) {
 	return candidates[0]
 }
 
-// listReferenceWeights returns the possible values of the weight from which a round derives the others: the roster's
-// smallest with equal weights, and otherwise the median of its members without a limit. There is one value unless members
-// are outside the roster or limited, because the descriptor does not name them. It requires c.mutex.
+// listReferenceWeights returns the possible values of the weight from which a round derives the others: equalWeight, or
+// with unequal weights the median of the run's members without a limit. There is one value unless members are outside the
+// run or limited, because the descriptor does not name them. It requires c.mutex.
 func (c *Checker) listReferenceWeights(round uint32) []uint32 {
+	if c.hasEqualWeights() {
+		return []uint32{equalWeight}
+	}
 	var weights []uint32
 	fullCount := 1
 	if descriptor := c.getRound(round).descriptor; descriptor != nil {
-		fullCount = min(descriptor.RosterCount, len(c.members))
+		fullCount = min(max(descriptor.MemberCount, descriptor.RosterCount), len(c.members))
 	}
 	for _, member := range c.members {
-		if c.hasEqualWeights() {
-			weights = append(weights, max(member.Weight, weightLimitDivisor))
-		} else if weights = append(weights, member.Weight); member.isWeightLimited(round) {
+		if weights = append(weights, member.Weight); member.isWeightLimited(round) {
 			fullCount = max(1, fullCount-1)
 		}
 	}
 	slices.Sort(weights)
-	first := 0
-	if !c.hasEqualWeights() {
-		first = (fullCount - 1) / 2
-	}
+	first := (fullCount - 1) / 2
 	return weights[first : first+len(weights)-fullCount+1]
 }
 

@@ -1,0 +1,248 @@
+package policy_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/coordinator/policy"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+)
+
+// attendance is what a member does for some rounds.
+type attendance int
+
+const (
+	attendancePresent attendance = iota
+	attendanceAway
+	attendanceDeclining
+	attendanceCrashed
+	attendanceCount
+)
+
+func (c *consortium) setAttendance(member uint32, value attendance) {
+	c.state.ApplyCommand(&round.Command{Withdraw: &round.Withdraw{Member: member, IsRejoin: true}})
+	contacts := &round.RecordContacts{Absent: []uint32{member}}
+	switch value {
+	case attendancePresent:
+		contacts.Present, contacts.Absent = contacts.Absent, nil
+	case attendanceAway, attendanceDeclining:
+		c.state.ApplyCommand(&round.Command{Withdraw: &round.Withdraw{Member: member, IsDecline: true, IsAway: value == attendanceAway}})
+	default:
+	}
+	c.state.ApplyCommand(&round.Command{RecordContacts: contacts})
+}
+
+// The hostile members report anything, and change their attendance also between the planning and the opening of each round.
+// The honest statistics are within 20% of the recipe's estimate, and round 1 has 1.5 times the bounds of that estimate.
+func TestNoMinoritySteersARunWhoeverIsAway(t *testing.T) {
+	const margin, firstRoundMargin = 2 * 1.2, 1.5
+	for seed := range uint64(120) {
+		s := newSimulatedRun(t, seed, 9+int(seed%20))
+		learning := &s.run.Settings.Learning
+		learning.AnnealFraction, learning.Gain, learning.LearningRate, learning.PartitionPeriod = 0, 3, typicalDeviation/3, 1
+		s.falseEntryCount = []int{0, simulatedParameterCount}[s.random.IntN(2)]
+		members := s.state.ListRunMembers(s.run)
+		_, minimumUpdates := s.run.Settings.ComputeQuorum(len(members))
+		s.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+		hostileCount := (len(members) - 1) / 2
+		hostile, honest := members[:hostileCount-s.random.IntN(2)], members[hostileCount:]
+		s.setSenders(honest...)
+		first := s.openRound().Descriptor.Plan
+		for range 4 {
+			// In some shifts too few honest members train. Rounds need not save then, but the bounds must hold.
+			presentCount, report := s.random.IntN(len(honest)+1), s.drawFalseReport()
+			for position, index := range s.random.Perm(len(honest)) {
+				value := attendancePresent
+				if position >= presentCount {
+					value = attendanceAway + attendance(s.random.IntN(int(attendanceCount-1)))
+				}
+				s.setAttendance(honest[index], value)
+			}
+			for _, member := range hostile {
+				s.falseReports[member] = report
+				s.setAttendance(member, attendancePresent)
+			}
+			s.beforeOpening = func() {
+				s.setAttendance(hostile[s.random.IntN(len(hostile))], attendance(s.random.IntN(int(attendanceCount))))
+			}
+			savedRoundCount := 0
+			for range 4 {
+				if s.openRound() == nil {
+					break
+				}
+				descriptor := s.run.Round.Descriptor
+				require.Equal(t, minimumUpdates, descriptor.MinimumUpdates, "seed %d", seed)
+				for name, ratio := range map[string]float64{"norm": descriptor.Plan.NormBound / first.NormBound, "entry": descriptor.Plan.EntryBound / first.EntryBound} {
+					require.True(t, ratio <= margin && ratio >= 1/margin/firstRoundMargin, "seed %d: the %s bound moved by a factor of %g", seed, name, ratio)
+				}
+				require.LessOrEqual(t, descriptor.Plan.Step/first.Step, margin, "seed %d", seed)
+				if s.runRound() {
+					savedRoundCount++
+				}
+				require.True(t, s.run.Round != nil || presentCount < minimumUpdates, "seed %d: the publication opened no round", seed)
+			}
+			if presentCount >= minimumUpdates { // The first round may have the previous shift's roster.
+				require.GreaterOrEqual(t, savedRoundCount, 3, "seed %d", seed)
+			}
+		}
+	}
+}
+
+func TestNoRequestOfAMemberInvalidatesAnOpening(t *testing.T) {
+	c := newConsortium(t, 12)
+	c.inviteMember("newcomer")
+	c.setAttendance(12, attendanceAway)
+	c.openRound()
+	c.submitUpdates(c.listRoster(), 0)
+	publication := c.preparePublication(0)
+	c.enrolMember("newcomer")
+	c.setAttendance(12, attendancePresent)
+	c.setAttendance(11, attendanceAway)
+	c.setAttendance(10, attendanceDeclining)
+	c.state.ApplyCommand(&round.Command{Withdraw: &round.Withdraw{Member: 9}})
+	c.state.ApplyCommand(publication)
+	current := c.run.Round
+	require.Equal(t, []int{11, 7}, []int{current.Descriptor.RosterCount, current.Descriptor.QuorumCount})
+
+	c.submitUpdates([]uint32{8, 7, 6, 5, 4}, 0)
+	c.commitTick(time.Second)
+	require.True(t, current.Closed, "5 are a quorum of the 8 that remain")
+}
+
+func TestTheOpenRoundKeepsItsQuorumShare(t *testing.T) {
+	c := newConsortium(t, 10)
+	current := c.openRound()
+	c.submitUpdates([]uint32{1, 2, 3, 4}, 0)
+	c.setAttendance(10, attendanceAway)
+	require.Nil(t, c.updateSettings(func(settings *protocol.RunSettings) { settings.QuorumPercent = 40 }))
+	c.commitTick(time.Second)
+	require.False(t, current.Closed)
+}
+
+func TestAnAbsenceOutlastsTheRun(t *testing.T) {
+	c := newConsortium(t, 12)
+	announceAbsence(c.state, 6)
+	c.state.ApplyCommand(&round.Command{Withdraw: &round.Withdraw{Member: 1, IsDecline: true}})
+	c.state.ApplyCommand(&round.Command{ControlRun: &round.ControlRun{Action: protocol.ActionStop}})
+	c.run.Evaluation.Result = new(protocol.RunResult)
+	request := protocol.RunRequest{Run: protocol.RunID{1}, Settings: c.run.Settings}
+	require.Nil(t, c.state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: request}}).Refusal)
+	c.state.ApplyCommand(&round.Command{Withdraw: &round.Withdraw{Run: c.run.ID, Member: 5, IsDecline: true, IsAway: true}})
+	next := c.state.GetCurrentRun("")
+	members := c.state.ListRunMembers(next)
+	require.Len(t, members, 12)
+	require.Equal(t, []uint32{1, 2, 3, 4}, next.ListRoster(members), "a refusal concerns only its run")
+	require.True(t, next.CanOpenRound(members, true))
+}
+
+func TestTheDisclosureCountsMembersThatAreAwayOrDecline(t *testing.T) {
+	c := newConsortium(t, 20)
+	for member := range uint32(10) {
+		c.setAttendance(member+1, attendanceAway+attendance(member%2))
+	}
+	for range 2 { // The first view has no round.
+		for _, member := range c.state.Members {
+			offer := c.state.BuildView("", member, 0).UnsignedDisclosure
+			require.Equal(t, []int{20, 6}, []int{offer.RosterCount, offer.ComputeMinimumUpdates(offer.RosterCount)})
+		}
+		require.Equal(t, 20, c.openRound().Descriptor.GetDisclosure().RosterCount)
+	}
+}
+
+func TestNewcomersCountOnceTheyAreReady(t *testing.T) {
+	c := newConsortium(t, 6)
+	c.openRound()
+	for index := range 30 {
+		c.inviteMember(string(rune('A' + index)))
+		c.enrolMember(string(rune('A' + index)))
+	}
+	c.trainRound(time.Second)
+	descriptor := c.run.Round.Descriptor
+	require.Equal(t, []int{6, 4, 4}, []int{descriptor.RosterCount, descriptor.QuorumCount, descriptor.MinimumUpdates})
+	c.setAttendance(7, attendancePresent)
+	c.trainRound(time.Second)
+	require.Len(t, c.run.Round.Roster, 7)
+}
+
+func TestCrashedMembersLeaveTheQuorumButNotTheMinimum(t *testing.T) {
+	c := newConsortium(t, 40)
+	c.openRound()
+	survivors := c.listRoster()[:22]
+	c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: c.listRoster()[22:]}})
+	c.submitUpdates(survivors, 0)
+	c.publishAtDeadline()
+	descriptor := c.run.Round.Descriptor
+	require.Equal(t, []int{40, 22, 14, 12}, []int{descriptor.RosterCount, descriptor.PresentCount, descriptor.QuorumCount, descriptor.MinimumUpdates})
+
+	c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: survivors}})
+	c.publishAtDeadline()
+	require.Equal(t, 24, c.run.Round.Descriptor.QuorumCount, "after an outage, the first members that return are no quorum")
+}
+
+func TestLimitedMembersDoNotCountTowardsTheMinimumWithUnequalWeights(t *testing.T) {
+	c := newConsortium(t, 9)
+	c.run.Settings.WeightCapRatio = 4
+	c.limitWeights(7, 8, 9)
+	current := c.openRound()
+	c.submitUpdates([]uint32{6, 7, 8, 9}, 0)
+	require.Empty(t, current.Saved)
+}
+
+func TestAReturnIsNeverRefusedAndOnlyItsOwnRunRenewsTheLimit(t *testing.T) {
+	c := newConsortium(t, 6)
+	applyWithdrawal := func(withdrawal round.Withdraw) *protocol.Refusal {
+		withdrawal.Member = 1
+		return c.state.ApplyCommand(&round.Command{Withdraw: &withdrawal}).Refusal
+	}
+	for index := range 32 {
+		require.Nil(t, applyWithdrawal(round.Withdraw{IsDecline: true, IsAway: index < 16}))
+		require.Nil(t, applyWithdrawal(round.Withdraw{IsRejoin: true}))
+	}
+	experiment := protocol.RunID{1}
+	request := protocol.RunRequest{Run: experiment, Name: "other", IsExperiment: true, Settings: c.run.Settings}
+	c.state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: request, ParameterCount: 1 << 20}})
+	other := c.state.GetCurrentRun("other")
+	require.Nil(t, applyWithdrawal(round.Withdraw{Run: experiment, IsDecline: true, IsAway: true}))
+	require.Nil(t, applyWithdrawal(round.Withdraw{Run: experiment, IsRejoin: true}))
+	c.state.ApplyCommand(&round.Command{OpenRound: &round.OpenRound{Run: experiment, Round: 1, Opening: c.planRound(other)}})
+	c.state.ApplyCommand(&round.Command{Tick: policy.PlanTick(other, other.GetDeadline())})
+	c.state.ApplyCommand(&round.Command{Publish: &round.Publish{Run: experiment, Round: 1}})
+	require.EqualValues(t, 1, other.GetVersion())
+	require.ErrorContains(t, applyWithdrawal(round.Withdraw{IsDecline: true}), "32 times")
+
+	c.openRound()
+	c.trainRound(time.Second)
+	require.Nil(t, applyWithdrawal(round.Withdraw{IsDecline: true, IsAway: true}))
+}
+
+func TestALateMinorityAddsAtMostTwoLengthsToTheTrainedTime(t *testing.T) {
+	c := newConsortium(t, 7)
+	c.openRound()
+	for range 6 {
+		before, length := c.run.TrainedTime, protocol.ConvertSeconds(c.run.Round.Descriptor.RoundSeconds)
+		c.commitTick(length)
+		c.submitUpdates([]uint32{1, 2, 3, 4}, 0)
+		c.commitTick(c.run.GetDeadline() - time.Second)
+		c.trainRound(c.run.GetDeadline() - time.Second)
+		require.Equal(t, 3*length+time.Second, c.run.TrainedTime-before)
+	}
+}
+
+// Two thirds of the members leave in round 2, and their reports would keep the step of the run's start.
+func TestOldReportsFollowTheAnnealing(t *testing.T) {
+	s := newSimulatedRun(t, 1, 30)
+	s.run.Settings.Rounds, s.run.Settings.Learning.AnnealFraction = 20, 1
+	members := s.state.ListRunMembers(s.run)
+	for s.openRound(); s.run.GetVersion() < 19; {
+		for _, member := range members {
+			s.deviations[member] = s.run.Round.EstimatedMagnitude
+		}
+		require.True(t, s.runRound(), "round %d", s.run.GetVersion())
+		announceAbsence(s.state, 11)
+	}
+	current := s.run.Round
+	require.Less(t, current.Descriptor.Plan.EntryBound, 2*3*current.EstimatedMagnitude*s.run.Settings.Learning.EntryBoundRatio)
+}
