@@ -111,7 +111,7 @@ func (c policyCheck) listViolations(subject protocol.Subject, disclosures []prot
 	} else if weakest.Epsilon > epsilon {
 		addViolation(c.MaximumEpsilon != nil, fmt.Sprintf("its epsilon is %g", weakest.Epsilon), limit, fmt.Sprintf("maximum_epsilon = %g", weakest.Epsilon), limit)
 	}
-	if limit := fmt.Sprintf("delta %g", delta); weakest.Delta > delta && !math.IsInf(epsilon, 1) {
+	if limit := fmt.Sprintf("delta %g", delta); weakest.Delta > delta && (c.MaximumDelta != nil || !math.IsInf(epsilon, 1)) {
 		addViolation(c.MaximumDelta != nil, fmt.Sprintf("its delta is %g", weakest.Delta), limit, fmt.Sprintf("maximum_delta = %g", weakest.Delta), limit)
 	}
 	return violations

@@ -39,6 +39,7 @@ func TestRefusalNamesTheLinesThatAcceptTheRun(t *testing.T) {
 			expected: []string{`base_models = ["x", "base"]`, `objectives = ["chat", "text"]`},
 		},
 		"explicit privacy": {policy: "maximum_epsilon = 8", next: keepRun, expected: []string{"maximum_epsilon = inf"}},
+		"explicit delta":   {policy: "maximum_delta = 1e-7", next: requirePrivacy(8, 0.001), expected: []string{"maximum_delta = 0.001"}},
 		"explicit weights": {policy: "allow_unequal_weights = false", next: func(r *run) { r.HasUnequalWeights = true }, expected: []string{"allow_unequal_weights = true"}},
 		"other model and minimum": {
 			first: keepRun, next: func(r *run) { r.BaseModel, r.MinimumUpdates = "a\"\\\n\x1b\x7fé", 1 },

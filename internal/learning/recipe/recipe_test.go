@@ -141,3 +141,16 @@ func TestValidateNamesTheSetting(t *testing.T) {
 		require.ErrorContains(t, settings.ValidateFields(), name)
 	}
 }
+
+// Of 20 members, 9 report a magnitude, 8 an empty residual, and 3 nothing.
+func TestEmptyResidualsDoNotWidenTheBounds(t *testing.T) {
+	settings, state := protocol.GetDefaultRunSettings().Learning, State{InitialRMS: 0.005}
+	input := RoundInput{ParameterCount: 1 << 17, TrainedRoundCount: 10, TotalRoundCount: 100, Members: make([]Statistics, 20)}
+	magnitude := EstimateInitialMagnitude(PlanRound(settings, state, input))
+	for index := range 17 {
+		if input.Members[index].Reported = true; index < 9 {
+			input.Members[index].Magnitude = magnitude
+		}
+	}
+	require.InEpsilon(t, settings.EntryBoundRatio*magnitude, PlanRound(settings, state, input).EntryBound, 1e-9)
+}
