@@ -231,7 +231,7 @@ func TestALateMinorityAddsAtMostTwoLengthsToTheTrainedTime(t *testing.T) {
 	}
 }
 
-// Two thirds of the members leave in round 2, and their reports would keep the step of the run's start.
+// Two thirds of the members leave in round 4, and their reports would keep the step of the run's start.
 func TestOldReportsFollowTheAnnealing(t *testing.T) {
 	s := newSimulatedRun(t, 1, 30)
 	s.run.Settings.Rounds, s.run.Settings.Learning.AnnealFraction = 20, 1
@@ -241,8 +241,10 @@ func TestOldReportsFollowTheAnnealing(t *testing.T) {
 			s.deviations[member] = s.run.Round.EstimatedMagnitude
 		}
 		require.True(t, s.runRound(), "round %d", s.run.GetVersion())
-		announceAbsence(s.state, 11)
+		if s.run.GetVersion() == 3 {
+			announceAbsence(s.state, 11)
+		}
 	}
-	current := s.run.Round
-	require.Less(t, current.Descriptor.Plan.EntryBound, 2*3*current.EstimatedMagnitude*s.run.Settings.Learning.EntryBoundRatio)
+	expected := s.run.Settings.Learning.EntryBoundRatio * float64(s.run.Participants[1].Statistics.Magnitude)
+	require.InEpsilon(t, expected, s.run.Round.Descriptor.Plan.EntryBound, 0.5)
 }

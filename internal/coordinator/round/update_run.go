@@ -85,13 +85,15 @@ func (s *State) checkMinimum(run *Run, settings protocol.RunSettings) error {
 	if !run.hasSavedUpdates() {
 		return nil
 	}
-	availableCount := len(s.ListRunMembers(run))
-	memberCount := availableCount
-	for _, member := range s.Members {
-		if member.State == protocol.MemberSuspended && run.IncludesMember(member.ID) { // The operator can reinstate it.
-			memberCount++
+	availableCount, suspendedCount := len(s.ListRunMembers(run)), 0
+	for _, member := range s.Members { // These may become members of the run.
+		if member.State == protocol.MemberSuspended && run.IncludesMember(member.ID) {
+			suspendedCount++
+		} else if member.State == protocol.MemberActive && run.Participants[member.ID].IsJoining {
+			availableCount++
 		}
 	}
+	memberCount := availableCount + suspendedCount
 	_, previous := run.Settings.ComputeQuorum(memberCount)
 	switch _, next := settings.ComputeQuorum(memberCount); {
 	case next < previous && settings.MinimumUpdates == 0:
