@@ -79,7 +79,7 @@ func TestMemberDeclinesARunThatDisclosesMoreThanItsFirst(t *testing.T) {
 			c.stopRun()
 
 			c.baseModel = "second"
-			c.createRun(func(settings *protocol.RunSettings) { settings.PlannedClock = true }) // The quorum also counts an idle member.
+			c.createRun(nil)
 			lenient.submitDelta(lenient.waitForTask())
 			strict.startAgent()
 			lines := []string{`base_models = ["first", "second"]`, "minimum_updates = 1"}

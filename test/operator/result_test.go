@@ -191,7 +191,7 @@ func TestEarlyDivergenceDeliversTheInitialAdapter(t *testing.T) {
 			c := startConsortium(t, 0)
 			firms := c.inviteFirms(3 + test.offlineCount)[:3]
 			c.writeAdapter("initial")
-			run := c.createRun("initial", fmt.Sprint("quorum_percent=", 300/(3+test.offlineCount)), "version_retention=2", "checkpoint_interval=1")
+			run := c.createRun("initial", fmt.Sprint("quorum_percent=", 300/(3+test.offlineCount)), "minimum_updates=3", "version_retention=2", "checkpoint_interval=1")
 			for _, trained := range firms[:test.initialReportCount] {
 				c.submitLoss(trained, c.waitForTask(trained, run), test.initialLoss)
 			}

@@ -180,6 +180,11 @@ func TestCrashedMembersLeaveTheQuorumButNotTheMinimum(t *testing.T) {
 	c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: survivors}})
 	c.publishAtDeadline()
 	require.Equal(t, 24, c.run.Round.Descriptor.QuorumCount, "after an outage, the first members that return are no quorum")
+
+	c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Present: survivors}})
+	c.run.Settings.QuorumPercent = 100
+	c.publishAtDeadline()
+	require.Equal(t, 40, c.run.Round.Descriptor.QuorumCount)
 }
 
 func TestLimitedMembersDoNotCountTowardsTheMinimumWithUnequalWeights(t *testing.T) {

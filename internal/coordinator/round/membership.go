@@ -43,7 +43,7 @@ func (r *Run) ListRoster(runMembers []uint32) (roster []uint32) {
 
 // ListPresentMembers returns the members of roster that are ready, or were saved in the last round. It returns the whole
 // roster if contacts do not show who will send: in round 1, on the planned clock, and if those members cannot reach
-// minimumUpdates, as after an outage.
+// minimumUpdates, as after an outage. So it does with a quorum of 100%, by which the operator asks for every member.
 func (r *Run) ListPresentMembers(roster []uint32, minimumUpdates int) (present []uint32) {
 	fullWeightCount := 0
 	for _, member := range roster {
@@ -53,7 +53,7 @@ func (r *Run) ListPresentMembers(roster []uint32, minimumUpdates int) (present [
 			}
 		}
 	}
-	if r.GetVersion() == 0 || r.Settings.PlannedClock || fullWeightCount < minimumUpdates {
+	if r.GetVersion() == 0 || r.Settings.PlannedClock || r.Settings.QuorumPercent == 100 || fullWeightCount < minimumUpdates {
 		return roster
 	}
 	return present
