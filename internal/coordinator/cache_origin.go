@@ -237,7 +237,7 @@ func (o *cacheOrigin) handleChunk(call *apiCall) (any, error) {
 			return nil, err
 		}
 	}
-	file, err := o.node.OpenBlob(ctx, id.Blob)
+	file, err := o.node.OpenBlobForRange(ctx, id.Blob)
 	if err != nil {
 		return nil, err
 	}

@@ -49,6 +49,9 @@ func (e *exportService) handleGetBlob(call *apiCall) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if e.node.GetStore().HasBlob(name) && e.caches.serveBlob(call, name) == nil { // This spares a search of all payloads.
+		return nil, nil //nolint:nilnil // The response is written.
+	}
 	if directory, payload, isPayload := e.payloads.findPayload(name); isPayload {
 		content, err := e.payloads.local.ReadPayload(call.request.Context(), directory, payload)
 		if err == nil {

@@ -54,19 +54,20 @@ func (r *payloadReader) listLeases() (rounds []placement.RoundRange) {
 	return rounds
 }
 
-// findPayload reports whether name is an update that the stores keep.
+// findPayload reports whether name is an update that the stores keep. It searches the state only if no lease has the name.
 func (r *payloadReader) findPayload(name digest.Digest) (directory placement.Directory, payload placement.Payload, isFound bool) {
-	r.machine.readState(func(state *round.State) {
-		directory = state.Stores
-		payload, _ = state.FindPayload(name)
-	})
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	for lease := range r.leases {
-		if leased, isLeased := lease.payloads[name]; isLeased {
-			payload = leased
+		if payload, isFound = lease.payloads[name]; isFound {
+			break
 		}
 	}
+	r.mutex.Unlock()
+	r.machine.readState(func(state *round.State) {
+		if directory = state.Stores; !isFound {
+			payload, _ = state.FindPayload(name)
+		}
+	})
 	return directory, payload, len(payload.Stores) > 0
 }
 

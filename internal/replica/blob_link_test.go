@@ -111,3 +111,46 @@ func TestFollowersRelayALargeBlobAndSurviveAFailingRelay(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstBlobOfACommandIsSentOnceAlthoughTheSecondOutlastsTheGracePeriod(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	leader, followers := cluster.findRoles()
+	origin, first, second := cluster.getNode(leader), newRandomBlob(3<<20), newRandomBlob(3<<20)
+	defer origin.GetStore().PinBlobs(first.Digest, second.Digest)()
+	for _, stored := range []Blob{first, second} {
+		_, err := origin.GetStore().PutBlob(stored.Content)
+		require.NoError(t, err)
+	}
+	for _, replica := range cluster.replicas { // Each write stands for the end of the grace period.
+		replica.beforeBulkWrite.Store(new(func() error {
+			for _, id := range followers {
+				_ = cluster.getNode(id).GetStore().CollectGarbage(0)
+			}
+			return nil
+		}))
+	}
+	_, err := origin.SubmitCommand(t.Context(), first.Digest[:], Blob{Digest: first.Digest}, Blob{Digest: second.Digest})
+	require.NoError(t, err)
+	for _, id := range followers {
+		cluster.requireReplicated(id, []digest.Digest{first.Digest})
+		require.EqualValues(t, len(first.Content)+len(second.Content), cluster.replicas[id].receivedBytes.Load())
+	}
+}
+
+func TestPeersUnpinTheBlobsOfAnOfferThatHasEnded(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	leader, followers := cluster.findRoles()
+	origin, stored, receiver := cluster.getNode(leader), newRandomBlob(1000), cluster.getNode(followers[0]).GetStore()
+	defer origin.GetStore().PinBlobs(stored.Digest)()
+	_, err := origin.GetStore().PutBlob(stored.Content)
+	require.NoError(t, err)
+	cluster.waitForStatus(leader, func(status Status) bool { return status.Voters[followers[0]-1].Reachable })
+	release, err := origin.transport.OfferBlobs(t.Context(), []digest.Digest{stored.Digest}, testTimeout)
+	require.NoError(t, err)
+	require.NoError(t, receiver.CollectGarbage(0))
+	require.True(t, receiver.HasBlob(stored.Digest))
+	release()
+	require.Eventually(t, func() bool { return receiver.CollectGarbage(0) == nil && !receiver.HasBlob(stored.Digest) }, testTimeout, 10*time.Millisecond)
+}

@@ -51,6 +51,8 @@ func (m *listMachine) ApplyCommand(command []byte) []byte {
 func (m *listMachine) TakeSnapshot() ([]byte, []digest.Digest, error) {
 	names := m.listNames()
 	data, err := json.Marshal(names)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	return data, names[max(0, len(names)-m.retainedCount):], err
 }
 

@@ -20,6 +20,9 @@ const (
 	// maximumFetchBatch bounds the goroutines for one snapshot or restore, which has a blob for every version.
 	maximumFetchBatch = 1024
 
+	// minimumFreeSpace exceeds what a link of 1 Gbit/s brings until the leader has heard of a lower value.
+	minimumFreeSpace = 512 << 20
+
 	diskProbeInterval  = time.Second
 	collectionInterval = time.Second
 	// collectionGracePeriod keeps an offered blob until the entry that refers to it arrives. Safety does not
@@ -151,7 +154,9 @@ func (n *Node) runTasks(ctx context.Context, tasks <-chan []*consensus.Task) err
 // runDiskProbe lets an idle replica report a full disk. Only a write that the replica needs affects the leadership.
 func (n *Node) runDiskProbe(ctx context.Context) {
 	for wait.SleepForDuration(ctx, diskProbeInterval) {
-		n.probeError.Store(new(n.store.ProbeWrite()))
+		err := n.store.ProbeWrite()
+		n.probeError.Store(&err)
+		n.isLowOnSpace.Store(err != nil || !n.store.HasFreeSpace(minimumFreeSpace))
 	}
 }
 

@@ -105,6 +105,7 @@ type Node struct {
 	lastRequestID atomic.Uint64
 	status        atomic.Pointer[Status]
 	probeError    atomic.Pointer[error]
+	isLowOnSpace  atomic.Bool
 	workers       sync.WaitGroup
 }
 
@@ -165,6 +166,7 @@ func (n *Node) loadDisk() (err error) {
 		ID: config.ID, Peers: config.Peers, Join: config.Join,
 		Disk: state.Disk, Marker: state.Marker, IsTruncated: state.IsTruncated, Blobs: n.store,
 		IsFailingSource:    func(peer uint64) bool { return n.transport.IsFailingSource(peer) },
+		IsLowOnSpace:       n.isLowOnSpace.Load,
 		CanRetire:          func(id uint64) bool { return config.CanRetire == nil || config.CanRetire(id) },
 		SnapshotEntryCount: config.SnapshotEntryCount, SnapshotBlobBytes: defaultSnapshotBlobBytes,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger,

@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"time"
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/replica/blob"
 	"sparsemerge/internal/replica/consensus"
 )
+
+// offerGracePeriod is how long a command with stored blobs waits for the other peers once a majority has them.
+const offerGracePeriod = 5 * time.Second
 
 // Blob is content that a command refers to.
 type Blob struct {
@@ -41,9 +45,6 @@ func (n *Node) SubmitCommand(ctx context.Context, command []byte, blobs ...Blob)
 		}
 	}
 	defer n.store.PinBlobs(names...)()
-	if err := n.transport.OfferBlobs(ctx, storedNames); err != nil {
-		return nil, err
-	}
 	for _, candidate := range blobs {
 		if candidate.Content != nil { // A repetition transfers nothing that a replica has or is fetching.
 			if err := n.transport.DistributeBlob(ctx, candidate.Digest, candidate.Content); err != nil {
@@ -51,6 +52,19 @@ func (n *Node) SubmitCommand(ctx context.Context, command []byte, blobs ...Blob)
 			}
 		}
 	}
+	offeredNames, gracePeriod := storedNames, time.Duration(0)
+	if len(storedNames) > 0 {
+		gracePeriod = offerGracePeriod
+	}
+	// This costs a round trip. An entry that no majority can store would hold up even the commands that free space.
+	if n.status.Load().HasPeerLowOnSpace {
+		offeredNames = names
+	}
+	release, err := n.transport.OfferBlobs(ctx, offeredNames, gracePeriod)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	return n.waitForResult(ctx, func(requestID uint64) {
 		n.core.ProposeRequest(&consensus.Proposal{RequestID: requestID, Command: command, Blobs: names})
 	})
@@ -133,6 +147,11 @@ func (n *Node) ReadBlob(ctx context.Context, name digest.Digest) ([]byte, error)
 // OpenBlob is ReadBlob for a large blob. The caller must close the file.
 func (n *Node) OpenBlob(ctx context.Context, name digest.Digest) (*os.File, error) {
 	return readWithRepair(ctx, n, name, n.store.OpenFile)
+}
+
+// OpenBlobForRange is OpenBlob with blob.Store.OpenForRange.
+func (n *Node) OpenBlobForRange(ctx context.Context, name digest.Digest) (*os.File, error) {
+	return readWithRepair(ctx, n, name, n.store.OpenForRange)
 }
 
 func readWithRepair[T any](ctx context.Context, n *Node, name digest.Digest, read func(digest.Digest) (T, error)) (T, error) {

@@ -78,12 +78,15 @@ func (r *Run) ListPayloads(firstRound uint32) []placement.Payload {
 	})
 }
 
-// FindPayload returns the location of a retained, saved or pending update.
+// FindPayload returns the location of a retained, saved or pending update. It searches the unpublished rounds first, which
+// the merges read.
 func (s *State) FindPayload(name digest.Digest) (_ placement.Payload, isFound bool) {
-	for _, run := range s.ListCurrentRuns() {
-		for payload := range run.iteratePayloads(0) {
-			if payload.Digest == name {
-				return payload, true
+	for _, firstRound := range []uint32{math.MaxUint32, 0} {
+		for _, run := range s.ListCurrentRuns() {
+			for payload := range run.iteratePayloads(firstRound) {
+				if payload.Digest == name {
+					return payload, true
+				}
 			}
 		}
 	}

@@ -6,7 +6,8 @@ package codec
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 )
 
 const (
@@ -46,13 +47,19 @@ type stripeLocation struct {
 	partition, firstLocalIndex uint32
 }
 
-var lastPartitioning atomic.Pointer[Partitioning]
+// partitioningCacheSize exceeds the number of concurrent runs.
+const partitioningCacheSize = 16
 
-// GetPartitioning is NewPartitioning for a server. It keeps the last result, because the parameter count changes only between runs.
-func GetPartitioning(parameterCount int) (partitioning *Partitioning, err error) {
-	if partitioning = lastPartitioning.Load(); partitioning == nil || partitioning.parameterCount != parameterCount {
-		partitioning, err = NewPartitioning(parameterCount)
-		lastPartitioning.Store(partitioning)
+var partitionings, _ = lru.New[int, *Partitioning](partitioningCacheSize) // Only a size below 1 fails.
+
+// GetPartitioning is NewPartitioning for a server. It keeps the results for the most recent parameter counts.
+func GetPartitioning(parameterCount int) (*Partitioning, error) {
+	if partitioning, isCached := partitionings.Get(parameterCount); isCached {
+		return partitioning, nil
+	}
+	partitioning, err := NewPartitioning(parameterCount)
+	if err == nil {
+		partitionings.Add(parameterCount, partitioning)
 	}
 	return partitioning, err
 }

@@ -36,3 +36,13 @@ func TestNewPartitioningRefusesInvalidCounts(t *testing.T) {
 		require.ErrorContains(t, err, "outside the range")
 	}
 }
+
+func TestRunsOfDifferentSizesKeepTheirPartitionings(t *testing.T) {
+	first, err := codec.GetPartitioning(1000)
+	require.NoError(t, err)
+	_, err = codec.GetPartitioning(2000)
+	require.NoError(t, err)
+	repeated, err := codec.GetPartitioning(1000)
+	require.NoError(t, err)
+	require.Same(t, first, repeated)
+}

@@ -17,6 +17,8 @@ const (
 	// verificationLifetime is how long OpenFile trusts a verification of an unmodified file, so that
 	// hundreds of downloads of one version hash it once.
 	verificationLifetime = 30 * time.Second
+	// slowestTransferRate is 5 Mbit/s, in bytes per second.
+	slowestTransferRate = 625_000
 	// scrubIdleFactor limits the scrubber to 5% of the disk's time.
 	scrubIdleFactor = 19
 	// firstScrubDivisor shortens the wait for the first pass, because a process may restart within every interval.
@@ -79,6 +81,16 @@ func (s *Store) RunScrubber(ctx context.Context, interval time.Duration, reportC
 
 // OpenFile returns the verified file of a blob at offset 0. The file stays readable after CollectGarbage.
 func (s *Store) OpenFile(name digest.Digest) (*os.File, error) {
+	return s.openFile(name, verificationLifetime)
+}
+
+// OpenForRange is OpenFile for one of the many requests of a transfer whose receiver checks the content. It hashes an
+// unmodified file less often the larger that is, so that a long transfer does not pause for it every verificationLifetime.
+func (s *Store) OpenForRange(name digest.Digest) (*os.File, error) {
+	return s.openFile(name, verificationLifetime+time.Duration(s.GetSize(name)/slowestTransferRate)*time.Second)
+}
+
+func (s *Store) openFile(name digest.Digest, lifetime time.Duration) (*os.File, error) {
 	defer s.PinBlobs(name)()
 	found := s.findRecord(name)
 	if found == nil {
@@ -89,21 +101,28 @@ func (s *Store) OpenFile(name digest.Digest) (*os.File, error) {
 	if finish(); err != nil {
 		return nil, s.classifyReadError(name, found, err)
 	}
-	if err := found.verifyFile(name, file, &s.health); err != nil {
+	if err := found.verifyFile(name, file, lifetime, &s.health); err != nil {
 		_ = file.Close()
 		return nil, s.classifyReadError(name, found, err)
 	}
 	return file, nil
 }
 
-func (r *record) verifyFile(name digest.Digest, file *os.File, health *diskHealth) error {
-	r.verification.Lock()
-	defer r.verification.Unlock()
+func (r *record) verifyFile(name digest.Digest, file *os.File, lifetime time.Duration, health *diskHealth) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err
 	}
-	if time.Since(r.verifiedAt) < verificationLifetime && info.ModTime().Equal(r.modifiedAt) && info.Size() == r.size {
+	isVerified := func() bool {
+		last := r.verified.Load()
+		return last != nil && time.Since(last.time) < lifetime && info.ModTime().Equal(last.modifiedAt) && info.Size() == r.size
+	}
+	if isVerified() {
+		return nil
+	}
+	r.hashing.Lock()
+	defer r.hashing.Unlock()
+	if isVerified() {
 		return nil
 	}
 	actual, _, err := digest.ComputeStream(observedReader{io.NewSectionReader(file, 0, info.Size()), health})
@@ -113,7 +132,7 @@ func (r *record) verifyFile(name digest.Digest, file *os.File, health *diskHealt
 	if actual != name {
 		return errDigestMismatch
 	}
-	r.verifiedAt, r.modifiedAt = time.Now(), info.ModTime()
+	r.verified.Store(&verification{time.Now(), info.ModTime()})
 	return nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,9 +49,14 @@ type record struct {
 	corrupt    bool      // guarded by Store.mutex
 	releasedAt time.Time // guarded by Store.mutex
 
-	verification sync.Mutex
-	verifiedAt   time.Time
-	modifiedAt   time.Time // the file's modification time at verifiedAt
+	// hashing lets concurrent readers share one verification.
+	hashing  sync.Mutex
+	verified atomic.Pointer[verification]
+}
+
+type verification struct {
+	time       time.Time
+	modifiedAt time.Time // the file's modification time then
 }
 
 // OpenStore opens the store in directory, creating it if needed. No blob is pinned.

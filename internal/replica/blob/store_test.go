@@ -131,3 +131,16 @@ func TestGroupSyncStartsAfterEachCall(t *testing.T) {
 	require.Zero(t, earlyCount.Load())
 	require.Less(t, syncCount.Load(), int64(callerCount))
 }
+
+func TestRangeOfALargeBlobWaitsForNoRepeatedVerification(t *testing.T) {
+	store, _ := openTestStore(t)
+	name, err := store.PutBlob(make([]byte, 30*slowestTransferRate))
+	require.NoError(t, err)
+	found := store.findRecord(name)
+	found.verified.Store(&verification{time.Now().Add(-verificationLifetime), found.verified.Load().modifiedAt})
+	found.hashing.Lock() // Another reader is hashing the file.
+	defer found.hashing.Unlock()
+	file, err := store.OpenForRange(name)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+}

@@ -116,7 +116,7 @@ func (s *Store) RestoreFromFile(name digest.Digest) error {
 		return err
 	}
 	defer file.Close()
-	if err := new(record).verifyFile(name, file, &s.health); err != nil {
+	if err := new(record).verifyFile(name, file, 0, &s.health); err != nil {
 		return err
 	}
 	staged, err := s.StageBlob(name, file)
@@ -184,7 +184,8 @@ func (b *Staged) CommitBlob() error {
 	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	store.records[b.name] = &record{size: b.size, verifiedAt: time.Now(), modifiedAt: info.ModTime()}
+	store.records[b.name] = &record{size: b.size}
+	store.records[b.name].verified.Store(&verification{time.Now(), info.ModTime()})
 	return nil
 }
 

@@ -36,6 +36,8 @@ type Task struct {
 	termStarts termStarts // of the snapshot to restore
 	// requiresAllBlobs discards a snapshot with a missing blob, because no follower could install it.
 	requiresAllBlobs bool
+	// requiresGain discards a snapshot that frees too little space.
+	requiresGain bool
 
 	state  []byte
 	blobs  []digest.Digest
@@ -166,7 +168,8 @@ func (c *Core) isSnapshotDue() bool {
 func (c *Core) queueCompaction(task *Task) {
 	applied := &c.applied
 	applied.snapshotRunning = false
-	if applied.position.Index <= max(applied.snapshotIndex, applied.restoredIndex) || task.requiresAllBlobs && !c.hasBlobs(task.blobs) {
+	if applied.position.Index <= max(applied.snapshotIndex, applied.restoredIndex) || task.requiresAllBlobs && !c.hasBlobs(task.blobs) ||
+		task.requiresGain && c.computeReclaimedBytes(task.blobs) <= reclamationFactor*int64(len(task.state)) {
 		return
 	}
 	applied.snapshotIndex, applied.blobBytes = applied.position.Index, 0

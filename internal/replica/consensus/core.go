@@ -58,6 +58,8 @@ type Config struct {
 	IsFailingSource func(peer uint64) bool
 	// CanRetire reports whether the cluster no longer needs the data that a replaced voter keeps outside the log.
 	CanRetire func(id uint64) bool
+	// IsLowOnSpace reports whether the disk is full, or may be before the peers hear of it.
+	IsLowOnSpace func() bool
 	// A snapshot is taken once the entries since the last one reach either limit.
 	SnapshotEntryCount uint64
 	SnapshotBlobBytes  int64
@@ -180,6 +182,7 @@ func (c *Core) AdvanceClock() {
 	if c.node != nil {
 		c.tickElection()
 		c.tickSnapshotTransfers()
+		c.tickReclamation()
 		c.tickMembership()
 		c.proposeFormation()
 	}

@@ -187,6 +187,9 @@ func (c *Core) observeRole() {
 
 // ReportDisconnect tells the Core that a connection with peer ended, so that messages may be lost.
 func (c *Core) ReportDisconnect(peer uint64) {
+	if transfer := c.holding.transfers[peer]; transfer != nil {
+		transfer.deadlineTick = min(transfer.deadlineTick, c.tickCount+snapshotTimeoutTicks)
+	}
 	if peer != c.leader {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // The command is on three of five disks. Two become undetectably old, and the third fills up before it stores the commit index.
@@ -152,4 +153,16 @@ func TestReadsResumeAfterTheLeaderRestartsWhileAllDisksAreFull(t *testing.T) {
 	leader.crashProcess(false)
 	leader.startProcess()
 	require.True(t, s.retryRequest(scenarioTimeout, followers[0], s.submitRead))
+}
+
+func TestLargeSnapshotIsSentAgainOnlyAfterItsTransferTimeOrADisconnection(t *testing.T) {
+	s := newSimulator(1, 3)
+	leader, followers := s.startCluster(t)
+	receiver := followers[0].id
+	leader.core.startSnapshotTransfer(&raftpb.Message{To: &receiver, Snapshot: &raftpb.Snapshot{Data: make([]byte, 10<<20)}})
+	s.runFor(time.Minute)
+	require.Contains(t, leader.core.holding.transfers, receiver)
+	leader.core.ReportDisconnect(receiver)
+	s.runFor(2 * snapshotTimeoutTicks * TickInterval)
+	require.Empty(t, leader.core.holding.transfers)
 }

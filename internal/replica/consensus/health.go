@@ -32,6 +32,8 @@ type Health struct {
 	HoldingSnapshot bool
 	// HasLostBlobs reports that the log refers to a blob that no member has.
 	HasLostBlobs bool
+	// IsLowOnSpace is as in Config.
+	IsLowOnSpace bool
 	// ExtraTimeout is as in Status.
 	ExtraTimeout time.Duration
 	// Measurement is the latest one of the replica. The followers repeat that of the leader.
@@ -93,6 +95,7 @@ func (c *Core) broadcastHealth() {
 	health := Health{
 		Eligible: c.recovery == nil && c.getDiskError() == nil, Isolated: c.isIsolated(), ExtraTimeout: c.getExtraTimeout(),
 		HoldingSnapshot: c.isHoldingSnapshot() && !c.isDiskHung(), HasLostBlobs: c.repairs.lostCount > 0, Measurement: c.measurement.Measurement,
+		IsLowOnSpace: c.config.IsLowOnSpace(),
 	}
 	for _, id := range c.listPeers() {
 		health.ReceiverIsSilent = c.isSilent(id)

@@ -11,8 +11,12 @@ import (
 	"sparsemerge/internal/format/digest"
 )
 
-// snapshotTimeoutTicks is how long the leader waits for a sign that a snapshot has arrived.
-const snapshotTimeoutTicks = 60
+const (
+	// snapshotTimeoutTicks is how long the leader waits for a sign that a snapshot has arrived.
+	snapshotTimeoutTicks = 60
+	// While the connection lasts, the first wait also covers the transfer at snapshotBytesPerTick, which is 1 Mbit/s.
+	snapshotBytesPerTick = 6250
+)
 
 // ErrDiskFailed marks a fetch that failed because the local disk refused the blob.
 var ErrDiskFailed = errors.New("local disk failed")
@@ -214,7 +218,8 @@ func (c *Core) startSnapshotTransfer(message *raftpb.Message) {
 	if previous := c.holding.transfers[message.GetTo()]; previous != nil {
 		previous.release()
 	}
-	c.holding.transfers[message.GetTo()] = &snapshotTransfer{deadlineTick: c.tickCount + snapshotTimeoutTicks, release: release}
+	transferTicks := len(message.GetSnapshot().GetData()) / snapshotBytesPerTick
+	c.holding.transfers[message.GetTo()] = &snapshotTransfer{deadlineTick: c.tickCount + snapshotTimeoutTicks + transferTicks, release: release}
 }
 
 // tickSnapshotTransfers ends the transfers whose receiver no longer holds the snapshot. Raft ignores the

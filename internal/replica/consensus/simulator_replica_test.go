@@ -134,7 +134,7 @@ func (s *simulator) addReplica() *simulatedReplica {
 }
 
 func (r *simulatedReplica) HasBlob(name digest.Digest) bool { return r.disk.blobs[name] }
-func (r *simulatedReplica) GetSize(digest.Digest) int64     { return 1 }
+func (r *simulatedReplica) GetSize(digest.Digest) int64     { return 1 << 16 }
 
 func (r *simulatedReplica) PollHealth() (oldestOperation uint64, err error) {
 	if len(r.hungBlobWrites) > 0 {
@@ -173,6 +173,7 @@ func (r *simulatedReplica) startProcess() {
 		ID: r.id, Peers: peers, Join: s.peers[r.id] == "", Disk: disk, Marker: marker, Blobs: r,
 		IsFailingSource:    func(peer uint64) bool { return s.now < s.failureEndTimes[link{peer, r.id}] },
 		CanRetire:          func(id uint64) bool { return s.canRetire == nil || s.canRetire(r, id) },
+		IsLowOnSpace:       func() bool { return r.isDiskFull },
 		SnapshotEntryCount: simulatedSnapshotEntryCount, SnapshotBlobBytes: 1 << 30,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 	})

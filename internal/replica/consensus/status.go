@@ -37,6 +37,8 @@ type Status struct {
 	AwaitedPeers []uint64 `json:"awaited_peers,omitempty"`
 	// DiskError is the current failure of the local disk.
 	DiskError string `json:"disk_error,omitempty"`
+	// HasPeerLowOnSpace reports that a peer's disk is full or nearly so.
+	HasPeerLowOnSpace bool `json:"-"`
 	// FailingSources are the members from which blob transfers fail. The driver sets it.
 	FailingSources []uint64 `json:"failing_sources,omitempty"`
 	// MissingBlobCount counts the blobs that the log refers to and that are being fetched again.
@@ -73,8 +75,8 @@ func (c *Core) GetStatus() Status {
 		ID: c.config.ID, Leader: c.leader, Term: c.storage.hardState.GetTerm(),
 		LastIndex: c.storage.lastIndex, CommitIndex: c.storage.hardState.GetCommit(),
 		AppliedIndex: c.applied.position.Index, SnapshotIndex: c.storage.snapshotIndex,
-		ExtraTimeout: c.getExtraTimeout(),
-		Ready:        c.reads.ready, Recovering: c.recovery != nil, RetiredIDs: membership.RetiredIDs,
+		ExtraTimeout: c.getExtraTimeout(), HasPeerLowOnSpace: c.hasPeerLowOnSpace(),
+		Ready: c.reads.ready, Recovering: c.recovery != nil, RetiredIDs: membership.RetiredIDs,
 		MissingBlobCount: len(c.repairs.blobs) - c.repairs.lostCount, LostBlobCount: c.repairs.lostCount,
 	}
 	if c.recovery != nil {

@@ -81,10 +81,10 @@ func (t *Transport) fetchFromPeers(fetch consensus.Fetch) error {
 	t.mutex.Lock()
 	memberIDs := slices.Collect(maps.Keys(t.addresses))
 	t.mutex.Unlock()
+	if t.config.Store.RestoreFromFile(fetch.Digest) == nil {
+		return nil
+	}
 	if !slices.ContainsFunc(memberIDs, func(id uint64) bool { return !isLacking[id] }) {
-		if t.config.Store.RestoreFromFile(fetch.Digest) == nil {
-			return nil
-		}
 		cause = consensus.ErrNoCopy
 	}
 	return fmt.Errorf("%w on any reachable replica: %s: %w", blob.ErrNotFound, fetch.Digest, cause)
@@ -152,7 +152,11 @@ func (t *Transport) serveBlob(writer http.ResponseWriter, request *http.Request,
 		return relayed.err
 	}
 	stopHeartbeats := startHeartbeats(writer)
-	file, err := t.config.Store.OpenFile(name)
+	open := t.config.Store.OpenFile
+	if offset > 0 {
+		open = t.config.Store.OpenForRange
+	}
+	file, err := open(name)
 	stopHeartbeats()
 	if errors.Is(err, blob.ErrCorrupt) {
 		t.workers.Go(func() {

@@ -121,6 +121,7 @@ func (t *Transport) NewHandler() http.Handler {
 	mux.Handle("GET "+streamPath, t.adaptHandler(t.serveStream))
 	mux.Handle("GET "+blobsPath+"/{digest}", t.adaptHandler(t.requireLease(t.serveBlob)))
 	mux.Handle("POST "+offersPath+"/{digest}", t.adaptHandler(t.requireLease(t.serveOffer)))
+	mux.Handle("POST "+offersPath, t.adaptHandler(t.requireLease(t.serveCommandOffer)))
 	mux.Handle("POST "+samplePath, t.adaptHandler(t.requireLease(t.serveSample)))
 	return mux
 }
@@ -160,6 +161,8 @@ func (t *Transport) adaptHandler(handle peerHandler) http.Handler {
 		switch {
 		case errors.Is(err, blob.ErrNotFound), errors.Is(err, blob.ErrCorrupt):
 			http.Error(writer, err.Error(), http.StatusNotFound)
+		case errors.Is(err, blob.ErrWriteFailed):
+			http.Error(writer, err.Error(), http.StatusInsufficientStorage)
 		case err != nil:
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		}
@@ -191,8 +194,11 @@ func (t *Transport) callPeer(ctx context.Context, target *peer, method, path str
 		defer response.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 512)) // the status is the error; the text only explains it
 		err := fmt.Errorf("replica %d %w with %s: %q", target.id, errRefused, response.Status, text)
-		if response.StatusCode == http.StatusNotFound {
+		switch response.StatusCode {
+		case http.StatusNotFound:
 			err = fmt.Errorf("%w: %w", errNotOnPeer, err)
+		case http.StatusInsufficientStorage:
+			err = fmt.Errorf("%w: %w", errPeerDiskFailed, err)
 		}
 		return nil, err
 	}

@@ -1,0 +1,50 @@
+package consensus
+
+import (
+	"slices"
+
+	"sparsemerge/internal/format/digest"
+)
+
+const (
+	// reclamationTicks is the interval between the snapshots of a replica that is low on disk space.
+	reclamationTicks = 100
+	// Such a snapshot must free reclamationFactor times its size, because on a full disk it consumes the log's reserve.
+	reclamationFactor = 2
+)
+
+// hasPeerLowOnSpace reports whether a peer may be unable to store the blobs of the next entry.
+func (c *Core) hasPeerLowOnSpace() bool {
+	return slices.ContainsFunc(c.listPeers(), func(id uint64) bool { return c.election.health[id].IsLowOnSpace })
+}
+
+// tickReclamation unpins the blobs that only the log's history refers to. A full disk takes no further blob, so no regular
+// snapshot would become due.
+func (c *Core) tickReclamation() {
+	applied := &c.applied
+	if c.tickCount%reclamationTicks != 0 || c.recovery != nil || c.storage.failure != nil || !c.config.IsLowOnSpace() {
+		return
+	}
+	if c.hasBlobs(c.storage.snapshotBlobs) {
+		c.compactEntries(c.storage.snapshotIndex)
+	}
+	if !applied.snapshotRunning && applied.position.Index > applied.snapshotIndex {
+		applied.snapshotRunning = true
+		c.output.Tasks = append(c.output.Tasks, &Task{snapshot: true, requiresAllBlobs: true, requiresGain: true})
+	}
+}
+
+// computeReclaimedBytes returns the size of the blobs that the log's applied part refers to, except the retained ones.
+func (c *Core) computeReclaimedBytes(retained []digest.Digest) (byteCount int64) {
+	isReclaimed := map[digest.Digest]bool{}
+	for _, name := range c.listReferencedBlobs() {
+		isReclaimed[name] = true
+	}
+	for _, name := range slices.Concat(retained, listEntryBlobs(c.config.Disk.listEntriesAfter(c.applied.position.Index))) {
+		delete(isReclaimed, name)
+	}
+	for name := range isReclaimed {
+		byteCount += c.config.Blobs.GetSize(name)
+	}
+	return byteCount
+}
