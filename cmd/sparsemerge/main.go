@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -72,6 +73,10 @@ func prepareCommand(command *cobra.Command) error {
 		if err := check(); err != nil {
 			return err
 		}
+	}
+	// An unset shell variable must not select the production run for the operator.
+	if flag := command.Flags().Lookup("run"); flag != nil && flag.Changed && flag.Value.String() == "" && command.Parent().Name() != "member" {
+		return errors.New("--run is empty, expected a name or id of `sparsemerge run list`; omit it for the production run")
 	}
 	logger, err := newLogger(command)
 	if err != nil {

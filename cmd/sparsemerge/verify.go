@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,6 +31,11 @@ func newEvidenceCommand() *cobra.Command {
 	}
 	selector, roundCount := addRunFlag(command), addEvidenceRoundsFlag(command)
 	setTransferAction(command, func(ctx context.Context, cluster *operator.Operator, arguments []string) error {
+		lease, err := cluster.Client.LeaseBlobs(ctx) // The export's own lease follows the choice of the version, and may miss its oldest round.
+		if err != nil {
+			return err
+		}
+		defer lease.EndLease()
 		run, err := cluster.FindRun(ctx, *selector)
 		if err != nil {
 			return err
@@ -44,6 +50,9 @@ func exportEvidence(command *cobra.Command, cluster *client.Client, directory st
 	index, err := evidence.ExportEvidence(command.Context(), cluster, directory, options)
 	if err != nil {
 		return err
+	}
+	if summedCount := index.Version - index.LastUnsummedRound; options.IncludesUpdates && summedCount < min(options.RoundCount, index.Version) {
+		slog.Warn("the run no longer retains the updates of all requested rounds", "requested_round_count", options.RoundCount, "round_count", summedCount)
 	}
 	index.Receipts, index.KeyEpochs = nil, protocol.KeyEpochs{}
 	return printMessage(command, index, "Exported the evidence for versions 0 to %d of run %s to %s.", index.Version, index.Run, directory)

@@ -92,3 +92,16 @@ func TestEvidenceOfMoreRoundsThanAreRetainedCompletesWhileTheRunContinues(t *tes
 	_, err = evidence.VerifyEvidence(t.Context(), directory, index, f.cluster.Operator.Credentials.Keys)
 	require.NoError(t, err)
 }
+
+// The coordinate map is downloaded with the specification.
+func TestEvidenceHasItsUpdatesAlthoughTheSpecificationOutlastsTheirRetention(t *testing.T) {
+	f := startRun(t, 1, func(settings *protocol.RunSettings) { settings.Rounds, settings.PayloadRetention = 10_000, 1 })
+	f.publishVersion(1)
+	operator := f.cluster.Operator
+	operator.CoordinatorHTTP.Transport = pathTransport{operator.CoordinatorHTTP.Transport, protocol.RouteSpecification.FormatPath(f.run), sync.OnceFunc(func() {
+		f.publishVersion(2)
+	})}
+	index, err := evidence.ExportEvidence(f.getContext(), operator.Client, t.TempDir(), evidence.ExportOptions{Run: f.run, Version: 1, RoundCount: 1, IncludesUpdates: true})
+	require.NoError(t, err)
+	require.Zero(t, index.LastUnsummedRound)
+}

@@ -234,10 +234,20 @@ func (o *Operator) drainStore(ctx context.Context, id uint64, name string) error
 	if index >= 0 && status.Stores[index].Problem == "" {
 		return nil
 	}
-	for _, store := range status.Stores {
-		isOfItsReplica := slices.ContainsFunc(o.Cluster.Aggregators, func(server config.Server) bool { return server.ID == id && server.Replica == store.Replica })
-		if count := store.MissingCount + store.LostCount; isOfItsReplica && count > 0 {
-			return fmt.Errorf("it does not answer, and may have the only copy of %d payloads; start it, or repeat the command once their rounds have expired", count)
+	return checkRemainingStores(slices.DeleteFunc(status.Stores, func(store protocol.StoreStatus) bool {
+		return !slices.ContainsFunc(o.Cluster.Aggregators, func(server config.Server) bool { return server.ID == id && server.Replica == store.Replica })
+	}))
+}
+
+// checkRemainingStores returns nil if the stores of one replica show that they have the payloads of one that does not answer.
+func checkRemainingStores(stores []protocol.StoreStatus) error {
+	for _, store := range stores {
+		if count := store.MissingCount + store.LostCount; count > 0 {
+			return fmt.Errorf("it does not answer, and may have the only copy of %d payloads; start it, or repeat the command once their rounds have expired. "+
+				"Those of an ended run expire when `sparsemerge run continue` or `sparsemerge run create` replaces it", count)
+		}
+		if store.Problem != "" && !store.IsLeaving && !store.IsAbandoned {
+			return fmt.Errorf("it does not answer, and %s cannot confirm that it has its payloads: %s", store.Name, store.Problem)
 		}
 	}
 	return nil

@@ -21,9 +21,38 @@ func (o *Operator) signRevocations(revocations protocol.Revocations) error {
 	return o.Credentials.AddSignedRevocations(signed)
 }
 
+// listReplacedCoordinators returns the names of the coordinators that the cluster file has listed, and that are no members.
+// A replacement takes the next id, and keeps the number of its replica.
+func (o *Operator) listReplacedCoordinators(ctx context.Context) (names []string, _ error) {
+	var ids []uint64
+	var newestID uint64
+	for _, server := range o.Cluster.Coordinators {
+		ids, newestID = append(ids, server.GetCoordinatorReplica()), max(newestID, server.ID)
+	}
+	for id := slices.Max(ids) + 1; id < newestID; id++ {
+		ids = append(ids, id)
+	}
+	status, err := o.Client.GetStatus(ctx)
+	for _, id := range ids {
+		name := identity.FormatNodeName(identity.RoleCoordinator, id)
+		if o.IsFormerCoordinator(name) && !slices.ContainsFunc(status.Replicas, func(replica protocol.ReplicaStatus) bool { return replica.ID == id }) {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
 // commitStoredRevocations repeats the revocations of the cluster directory, because reinstalled coordinators may have none.
+// It adds the coordinators whose replacement was incomplete when the cluster was lost.
 func (o *Operator) commitStoredRevocations(ctx context.Context) error {
 	stored, err := provision.ReadRevocations(o.Directory, o.Cluster)
+	if err != nil {
+		return err
+	}
+	names, err := o.listReplacedCoordinators(ctx)
+	for _, name := range names {
+		stored, _ = stored.ComputeUnion(protocol.Revocations{name: identity.PermanentCutoff})
+	}
 	if err != nil || len(stored) == 0 {
 		return err
 	}

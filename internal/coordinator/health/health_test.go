@@ -35,6 +35,9 @@ func TestEachConditionHasOneWarning(t *testing.T) {
 		"warning other_run_paused": func(s *protocol.Status) {
 			s.OtherRuns = []protocol.RunStatus{{State: protocol.RunPaused, LossRegression: &protocol.LossRegression{CausedPause: true}}}
 		},
+		"warning store_leaving": func(s *protocol.Status) {
+			s.Stores = []protocol.StoreStatus{{Name: "aggregator-1", IsLeaving: true, IsDrained: true}}
+		},
 		"warning run_waiting": func(s *protocol.Status) { s.Runs[0].Settings.MinimumMembers = 2 },
 	} {
 		replica := protocol.ReplicaStatus{CommitIndex: 9000, AppliedIndex: 8990, CertificateExpiry: now.AddDate(0, 0, 31)}

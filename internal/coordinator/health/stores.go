@@ -17,6 +17,8 @@ func (r *Report) checkStores() {
 		switch {
 		case store.IsLeaving && !store.IsDrained:
 			r.addWarning("store_draining", SeverityWarning, "the other stores of replica %d are fetching the payloads of %s; keep it running", store.Replica, store.Name)
+		case store.IsLeaving && store.Problem == "" && !protocol.IsCoordinatorName(store.Name):
+			r.addWarning("store_leaving", SeverityWarning, "%s takes no payloads, because its removal is unfinished; repeat `sparsemerge cluster remove-aggregator`", store.Name)
 		case store.Problem != "" && !store.IsLeaving && !hasWarning:
 			r.addWarning("store_incomplete", SeverityWarning, "the store of %s does not count for replica %d (%s); stop no machine of another replica",
 				store.Name, store.Replica, escapeBackticks(store.Problem))

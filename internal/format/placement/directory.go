@@ -103,7 +103,7 @@ type Targets map[uint64][]Store
 const offloadingStoreCount = 2
 
 // ListTargets includes a coordinator only if its replica has fewer than offloadingStoreCount other stores, or if a majority needs it,
-// or if nothing else in its replica can take over the payloads of the coordinator that it replaces.
+// or if nothing else in its replica can take over the payloads of an abandoned store or of the coordinator that it replaces.
 // It includes a slow store only if its replica has no other target.
 func (d Directory) ListTargets() Targets {
 	targets, otherStoreCounts := Targets{}, map[uint64]int{}
@@ -117,7 +117,7 @@ func (d Directory) ListTargets() Targets {
 	for _, isLastResort := range []bool{false, true} {
 		for _, store := range d.Stores {
 			isNeeded := otherStoreCounts[store.Replica] < offloadingStoreCount ||
-				isLastResort && targets[store.Replica] == nil && (!d.IsMajority(len(targets)) || d.isReplacingCoordinator(store.Replica))
+				isLastResort && targets[store.Replica] == nil && (!d.IsMajority(len(targets)) || d.hasOrphanedPayloads(store.Replica))
 			if store.IsCoordinator() && store.isActive() && isNeeded && !slices.ContainsFunc(targets[store.Replica], Store.IsCoordinator) {
 				targets[store.Replica] = append(targets[store.Replica], store)
 			}
@@ -141,8 +141,10 @@ func (d Directory) ListSlowAddresses() (addresses []string) {
 	return addresses
 }
 
-func (d Directory) isReplacingCoordinator(replica uint64) bool {
-	return slices.ContainsFunc(d.Stores, func(store Store) bool { return store.Replica == replica && store.IsLeaving && store.IsCoordinator() })
+func (d Directory) hasOrphanedPayloads(replica uint64) bool {
+	return slices.ContainsFunc(d.Stores, func(store Store) bool {
+		return store.Replica == replica && (store.IsAbandoned || store.IsLeaving && store.IsCoordinator())
+	})
 }
 
 func rotateSlice[T any](elements []T, start int) []T {

@@ -181,3 +181,11 @@ func TestListingDeletesNoPayloadOfARoundThatItSkipsOrThatIsOpenAgain(t *testing.
 	addListing(0, 0)
 	require.True(t, references.IsNeeded(digest.Digest{}, protocol.RunID{}, 1))
 }
+
+func TestCoordinatorTakesOverOnceTheStoresOfItsReplicaAreAbandoned(t *testing.T) {
+	directory := newDirectory(2, 2, 2).markUnavailable("aggregator-1-0", "aggregator-1-1")
+	payloads := []Payload{{Stores: []string{"aggregator-1-0", "aggregator-2-0", "aggregator-3-0"}}}
+	require.Empty(t, directory.AssignPayloads(payloads)["coordinator-1"])
+	directory.Stores[0].IsAbandoned, directory.Stores[1].IsAbandoned = true, true
+	require.Equal(t, payloads, directory.AssignPayloads(payloads)["coordinator-1"])
+}

@@ -24,6 +24,8 @@ type StoreStatus struct {
 	Replica   uint64 `json:"replica"`
 	IsLeaving bool   `json:"is_leaving,omitzero"`
 	IsDrained bool   `json:"is_drained,omitzero"`
+	// IsAbandoned is true once the other stores of its replica have been told to fetch its payloads.
+	IsAbandoned bool `json:"is_abandoned,omitzero"`
 	StoreUsage
 	// Problem says why the store does not count as a complete copy of its share, or is empty.
 	Problem string `json:"problem,omitempty"`

@@ -55,9 +55,6 @@ func ExportEvidence(ctx context.Context, cluster *client.Client, directory strin
 			return index, err
 		}
 	}
-	if err := e.exportSpecification(ctx); err != nil {
-		return index, err
-	}
 	index = Index{FormatVersion: formatVersion, Run: e.Run, Version: e.Version, Receipts: e.Receipts}
 	if e.Member == 0 {
 		source, err := cluster.LeaseBlobs(ctx)
@@ -82,7 +79,11 @@ func ExportEvidence(ctx context.Context, cluster *client.Client, directory strin
 	if index.LastUnsummedRound, err = e.exportUpdates(ctx, start); err != nil {
 		return index, err
 	}
+	// What does not expire comes last.
 	if err := e.exportManifests(ctx, 0, index.BaseVersion, nil); err != nil {
+		return index, err
+	}
+	if err := e.exportSpecification(ctx); err != nil {
 		return index, err
 	}
 	index.LastUnsummedRound = max(index.LastUnsummedRound, index.BaseVersion)

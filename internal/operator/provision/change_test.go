@@ -55,3 +55,19 @@ func TestRenewalWritesNoOutdatedNodeConfiguration(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, provision.OperatorDirectory)))
 	require.NoError(t, provision.WriteNodes(directory, cluster), "a renewal replaces lost credentials")
 }
+
+func TestRenewalTakesNoStoreFromItsReplica(t *testing.T) {
+	directory, cluster := t.TempDir(), config.NewCluster()
+	cluster.Coordinators, cluster.Aggregators = []config.Server{{ID: 1, Address: "127.0.0.1:7001"}}, []config.Server{{ID: 1, Address: "127.0.0.1:7002"}}
+	require.NoError(t, provision.CreateCluster(directory, cluster))
+	renewWithReplica := func(replica uint64) error {
+		edited, err := provision.LoadCluster(directory)
+		require.NoError(t, err)
+		edited.Aggregators[0].Replica = replica
+		require.NoError(t, config.WriteTOML(filepath.Join(directory, provision.ClusterFile), edited))
+		return provision.WriteNodes(directory, edited)
+	}
+	require.NoError(t, renewWithReplica(1))
+	require.ErrorContains(t, renewWithReplica(0), "cluster remove-aggregator 1")
+	require.NoError(t, renewWithReplica(1))
+}

@@ -153,6 +153,9 @@ func WriteNodes(directory string, cluster config.Cluster) error {
 	if cluster.Authority = current.Authority; !reflect.DeepEqual(current, cluster) {
 		return fmt.Errorf("another command has changed %s; repeat the command", ClusterFile)
 	}
+	if err := checkStoreReplicas(directory, cluster); err != nil {
+		return err
+	}
 	revocations, err := ReadRevocations(directory, cluster)
 	if err != nil {
 		return err
@@ -167,6 +170,19 @@ func WriteNodes(directory string, cluster config.Cluster) error {
 		return err
 	}
 	return StoreRevocations(directory, cluster, revocations) // A directory that was created again has none.
+}
+
+// checkStoreReplicas refuses to take a store from its replica, which would leave its payloads behind.
+func checkStoreReplicas(directory string, cluster config.Cluster) error {
+	for _, server := range cluster.Aggregators {
+		node := describeNode(directory, identity.RoleAggregator, server)
+		// A renewal also replaces a lost or damaged certificate.
+		if issued, err := identity.ReadReplica(node.Directory); err == nil && issued != 0 && issued != server.Replica {
+			return fmt.Errorf("%s stores the payloads of replica %d, so %s must keep `replica = %d`; to change that, "+
+				"use `sparsemerge cluster remove-aggregator %d` and `sparsemerge cluster add-aggregator`", node.Name, issued, ClusterFile, issued, server.ID)
+		}
+	}
+	return nil
 }
 
 func writeNodes(directory string, cluster config.Cluster) error {

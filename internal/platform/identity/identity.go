@@ -7,10 +7,12 @@ package identity
 
 import (
 	"crypto/ed25519"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -80,6 +82,16 @@ func getRole(certificate *x509.Certificate) Role {
 		return Role(units[0])
 	}
 	return RoleNone
+}
+
+// ReadReplica returns Peer.Replica of the certificate in a node's directory, even if that has expired.
+func ReadReplica(directory string) (uint64, error) {
+	path := filepath.Join(directory, IdentityFile)
+	certificate, err := tls.LoadX509KeyPair(path, path)
+	if err != nil {
+		return 0, err
+	}
+	return getReplica(certificate.Leaf), nil
 }
 
 // getReplica returns Peer.Replica of a certificate that the authority issued.

@@ -155,7 +155,9 @@ def write_plot(curve: dict[str, Any], path: Path) -> None:
 def _follow_run(arguments: argparse.Namespace, corpus: Corpus | None, tasks: list[Task]) -> int:
     """Answers the requests of `sparsemerge run follow`, and returns its exit code."""
     directory, evaluator, plot_path = arguments.directory / "adapter", None, None
-    command = [find_binary(), "run", "follow", directory, f"--cluster={arguments.cluster}", f"--run={arguments.run}"]
+    command = [find_binary(), "run", "follow", directory, f"--cluster={arguments.cluster}"]
+    if arguments.run:
+        command.append(f"--run={arguments.run}")
     options = ModelOptions.from_arguments(arguments)
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8") as process:
         for message in map(json.loads, process.stdout or ()):
