@@ -23,6 +23,9 @@ const (
 	// The trainer has a shared flock on this file while it monitors the contracts that the file lists. Without that lock,
 	// nobody would notice a withdrawal before the next scan.
 	trainedContractsFileName = "trained-contracts.v1.npy"
+	// This file exists from an update without a delta until the monitor has checked the contracts again, and while the
+	// monitor has excluded text left to compare.
+	checkRequestFileName = "check-required"
 	// monitorTimeout is the age of that file's modification time, the monitor's heartbeat, at which a barrier begins.
 	monitorTimeout = 10 * time.Second
 )
@@ -84,6 +87,22 @@ func (b *sendBarrier) isMonitorStalled() bool {
 // isActive must precede a check of the restrictions, because a trainer requests a discard before it ends the barrier.
 func (b *sendBarrier) isActive() bool {
 	return b.isMonitorStalled() || b.isLocked() || b.isScanPending()
+}
+
+// takeCheck reports whether an update may be taken from the residual, which each check of the monitor allows once.
+// A trainer without a monitor has no checks.
+func (b *sendBarrier) takeCheck() (bool, error) {
+	if _, err := os.Stat(filepath.Join(b.directory, trainedContractsFileName)); errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	}
+	file, err := os.OpenFile(filepath.Join(b.directory, checkRequestFileName), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	return true, file.Close()
 }
 
 // convertAbandonedScan requests a discard if another trainer continues instead of the one whose scan is pending.

@@ -109,10 +109,16 @@ func TestKeyRotationSendsTheOutboxOnlyIfTheAgentWould(t *testing.T) {
 // submitUnmonitoredDelta submits a delta as a trainer does that exits before the agent has read its request.
 // The returned function takes the lock of the restarted trainer, and starts its heartbeat.
 func (m *testMember) submitUnmonitoredDelta(task *member.Task) (resumeMonitoring func()) {
+	resumeMonitoring = m.createTrainedContracts()
+	m.submitDelta(task)
+	return resumeMonitoring
+}
+
+// createTrainedContracts creates the file of a monitor. The returned function takes its lock, and starts its heartbeat.
+func (m *testMember) createTrainedContracts() (startMonitoring func()) {
 	contracts, err := os.Create(filepath.Join(m.directory, "trained-contracts.v1.npy"))
 	require.NoError(m.t, err)
 	m.t.Cleanup(func() { _ = contracts.Close() })
-	m.submitDelta(task)
 	return func() {
 		require.NoError(m.t, os.Chtimes(contracts.Name(), time.Time{}, time.Now()))
 		require.NoError(m.t, syscall.Flock(int(contracts.Fd()), syscall.LOCK_SH))
@@ -192,4 +198,25 @@ func TestKeyRotationReturnsAPrivateOutboxWithAnUnrecordedMark(t *testing.T) {
 	m.startAgent()
 	require.Equal(t, unsentTask.Round, m.waitForTask().Round)
 	require.Zero(t, m.countEvents(member.EventDiscarded)+m.countEvents(member.EventLost))
+}
+
+func TestEachCheckOfTheContractsAllowsOneUpdateFromTheResidual(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	slow, fast := cluster.joinMember("slow firm", ""), cluster.joinMember("fast firm", "")
+	slow.trainer.Mode, fast.trainer.Mode = member.ModePipelined, member.ModeLockstep
+	cluster.createRun(slow.setRoundsOfLongStep)
+	slow.startAgent()
+	fast.startAgent()
+	slow.createTrainedContracts()()
+	slow.submitLateDelta(slow.waitForTask(), fast)
+	go slow.keepRequestOpen()
+	fast.waitForStatus("round 3 opens", func(status member.Status) bool { return status.Round == 3 })
+	fast.trainRounds(1)
+	slow.waitForStatus("round 4 waits for the member", func(status member.Status) bool { return status.Round == 4 })
+	time.Sleep(time.Second)
+	require.Equal(t, 1, slow.countEvents(member.EventSelected))
+
+	require.NoError(t, os.Remove(filepath.Join(slow.directory, "check-required")))
+	waitUntil(t, "another update is selected", func() bool { return slow.countEvents(member.EventSelected) == 2 })
 }

@@ -86,6 +86,10 @@ func (u *updateScheduler) fillOutbox(view *timedView) error {
 	if err := u.guard.applyRestrictions(); err != nil {
 		return err
 	}
+	if isChecked, err := u.guard.barrier.takeCheck(); !isChecked {
+		u.updateTimer.Reset(restrictionPollInterval)
+		return err
+	}
 	startTime := time.Now()
 	residual, err := u.residuals.recoverResidual()
 	next := *u.store.getState()

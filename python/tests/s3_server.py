@@ -14,10 +14,12 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         url = urllib.parse.urlsplit(self.path)
         key, query = urllib.parse.unquote(url.path).partition("/bucket/")[2], dict(urllib.parse.parse_qsl(url.query))
+        self.server.is_responsive.wait()
         if self.server.is_denied or key in self.server.denied_keys:
             self.send_content(403, b"<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>")
         elif "list-type" in query:
-            self.send_content(200, self.format_listing(query.get("prefix", ""), query.get("continuation-token", "")))
+            self.server.listed_prefixes.append(prefix := query.get("prefix", ""))
+            self.send_content(200, self.format_listing(prefix, query.get("continuation-token", "")))
         elif (content := self.server.objects.get(key)) is None:
             self.send_content(404, b"<Error><Code>NoSuchKey</Code></Error>")
         else:
@@ -56,6 +58,8 @@ def start_s3_server(directory):
     """`environment` has dummy credentials, and keeps a client from other hosts and from the user's configuration."""
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), RequestHandler) as server:
         server.objects, server.denied_keys, server.is_denied = {}, set(), False
+        server.listed_prefixes, server.is_responsive = [], threading.Event()
+        server.is_responsive.set()
         server.environment = {
             "AWS_ENDPOINT_URL": f"http://127.0.0.1:{server.server_port}",
             "AWS_ENDPOINT_URL_S3": f"http://127.0.0.1:{server.server_port}",

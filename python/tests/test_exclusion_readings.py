@@ -254,7 +254,7 @@ def check_until_current(monitor):
 @pytest.mark.parametrize("seed", range(4))
 def test_no_order_of_two_trainers_and_read_errors_keeps_an_excluded_text(seed, failing_names, monkeypatch):
     monkeypatch.setattr("sparsemerge.documents.parallel_reading.count_cores", lambda: 1)
-    monkeypatch.setattr("sparsemerge.commands.corpus_monitor.RETRY_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr("sparsemerge.documents.change_finder.RETRY_INTERVAL_SECONDS", 0)
     generator, texts = random.Random(seed), [f"<{index}> {generate_text(index, 400)}" for index in range(12)]
     for index, text in enumerate(texts):
         if index % 2:

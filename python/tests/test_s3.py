@@ -12,10 +12,12 @@ from test_containers import create_archive
 from test_corpus import list_texts
 from test_excluded_text import PROBLEMS_PATH, SECRET, write_text
 from test_exclusions import PUBLIC, enter_directory, scan_texts
+from test_large_collections import read_passages
 from test_tables import format_parquet, run_review
 
 from sparsemerge.agent.send_barrier import SendBarrier
 from sparsemerge.commands import corpus_monitor
+from sparsemerge.commands.corpus_sweeper import CorpusSweeper
 from sparsemerge.commands.scan import run_scan
 from sparsemerge.documents import access_thread, storage
 from sparsemerge.errors import ContractWithdrawnError, SparsemergeError
@@ -95,19 +97,41 @@ def test_running_trainer_withdraws_an_object(server, change):
         assert list_texts(monitor._corpus) == {"Rent"}
 
 
-def test_outage_blocks_the_updates_and_withdraws_nothing(server, monkeypatch, caplog):
+@pytest.mark.parametrize("change", ["deletion", "replacement"])
+def test_large_collection_withdraws_an_object_without_a_listing_of_its_prefix(server, change, monkeypatch):
+    monkeypatch.setattr(corpus_monitor, "MAXIMUM_SMALL_FILE_COUNT", 0)
+    monkeypatch.setattr(corpus_monitor, "MINIMUM_REMOTE_PAUSE_SECONDS", 3600)
+    monkeypatch.setattr(CorpusSweeper, "_repeat_sweep", lambda *arguments: None)
+    server.objects["contracts/b.txt.txt"] = b"Fee"
+    with corpus_monitor.monitor_corpus(create_arguments(data=[ROOT]), SendBarrier(Path("member")), None) as monitor:
+        monitor.close()
+        server.listed_prefixes.clear()
+        read_passages()
+        monitor.check_contracts()
+        read_passages()
+        del server.objects["contracts/b.txt"]
+        server.objects |= {"contracts/b.txt": b"Notice"} if change == "replacement" else {}
+        with pytest.raises(ContractWithdrawnError):
+            monitor.check_contracts()
+        assert list_texts(monitor._corpus) == {"Rent", "Fee", *["Notice"] * (change == "replacement")}
+    assert all(prefix.endswith(".txt") for prefix in server.listed_prefixes)
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_outage_blocks_the_updates_and_withdraws_nothing(server, is_silent, monkeypatch, caplog):
     caplog.set_level(logging.WARNING)
     monkeypatch.setattr(storage, "RETRY_INTERVAL_SECONDS", 0.05)
     monkeypatch.setattr(access_thread, "POLL_INTERVAL_SECONDS", 0.02)
     monkeypatch.setattr(corpus_monitor, "MINIMUM_REMOTE_PAUSE_SECONDS", 0.05)
     with corpus_monitor.monitor_corpus(create_arguments(data=[ROOT]), SendBarrier(Path("member")), None) as monitor:
         Path("member/discard-residual").unlink()
-        server.is_denied = True
+        server.is_responsive.clear() if is_silent else setattr(server, "is_denied", True)
         try:
             wait_until(lambda: f"waiting for {URL}" in caplog.text)
             assert is_blocked()
         finally:
             server.is_denied = False
+            server.is_responsive.set()
         wait_until(lambda: not is_blocked())
         monitor.check_contracts()
     assert not Path("member/discard-residual").exists()

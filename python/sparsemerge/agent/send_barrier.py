@@ -11,6 +11,8 @@ from sparsemerge.privacy.withdrawal import DIGESTS_FILE_NAME
 
 LOCK_FILE_NAME = "hold.lock"
 PENDING_SCAN_FILE_NAME = "scan-pending"
+# While it exists, the agent takes no new update from its residual. The agent creates it for each such update.
+CHECK_REQUEST_FILE_NAME = "check-required"
 MONITOR_TIMEOUT_SECONDS = 10
 
 
@@ -54,6 +56,18 @@ class SendBarrier:
         self.write_heartbeat()
         (self._directory / PENDING_SCAN_FILE_NAME).unlink(missing_ok=True)
         self.release()
+
+    def is_check_requested(self) -> bool:
+        """Precedes a check, which can answer only an earlier request."""
+        return (self._directory / CHECK_REQUEST_FILE_NAME).exists()
+
+    def request_check(self) -> None:
+        """Stops new updates from the residual until confirm_check. Unlike acquire, it cancels no upload."""
+        (self._directory / CHECK_REQUEST_FILE_NAME).touch(0o600)
+
+    def confirm_check(self) -> None:
+        """Follows a check that has found nothing, and allows one more update from the residual."""
+        (self._directory / CHECK_REQUEST_FILE_NAME).unlink(missing_ok=True)
 
     def write_heartbeat(self) -> None:
         """Follows a complete check. The agent stops sending once the last heartbeat is MONITOR_TIMEOUT_SECONDS old."""

@@ -5,24 +5,25 @@ import contextlib
 import itertools
 import logging
 import math
-import os
-import queue
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
 import numpy
 
 from sparsemerge.agent.send_barrier import SendBarrier
-from sparsemerge.commands.scan import PROBLEMS_FILE_NAME, list_exclusions, open_corpus, report_scan, scan_contracts
+from sparsemerge.commands.corpus_sweeper import CorpusSweeper
+from sparsemerge.commands.scan import PROBLEMS_FILE_NAME, list_exclusions, open_corpus, report_scan
 from sparsemerge.documents import storage
-from sparsemerge.documents.access_thread import AccessThread, record_access
+from sparsemerge.documents.access_thread import AccessThread, call_in_access_thread
+from sparsemerge.documents.change_finder import UnreadFileFilter, has_link_to_used_file, list_present_paths
 from sparsemerge.documents.corpus import Corpus, FileKeys
 from sparsemerge.documents.exclusion_store import get_text_revision
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.listing import list_roots, resolve_data_directories
+from sparsemerge.documents.passage_log import PassageLog
 from sparsemerge.documents.selection import Selection, UnreadFile, may_have_excluded_text
 from sparsemerge.errors import ContractWithdrawnError
 from sparsemerge.privacy.withdrawal import record_contracts
@@ -37,8 +38,10 @@ PAUSE_FACTOR, MINIMUM_PAUSE_SECONDS = 3, 0.25
 MINIMUM_REMOTE_PAUSE_SECONDS = 5
 # A check that has blocked counts with at most this duration, so that a long outage causes no long pause.
 MAXIMUM_BLOCKED_CHECK_SECONDS = 20
-# A file whose reading for excluded text has failed is read again after this time.
-RETRY_INTERVAL_SECONDS = 60
+# A collection is large if it has more used files, or if this many complete checks in a row take longer than this.
+MAXIMUM_SMALL_FILE_COUNT, SLOW_CHECK_COUNT, MAXIMUM_CHECK_SECONDS = 2000, 3, 1
+# More changed files than this, as after the loss of a mount, cause a complete scan.
+MAXIMUM_CHANGED_COUNT = 1000
 MISSING_FILE_DETAIL = "it was missing at the last scan; it is read again when it returns"
 
 Checker = tuple[AccessThread, Corpus]  # An SQLite connection belongs to the thread that has opened it.
@@ -62,10 +65,11 @@ def monitor_corpus(
     with (
         open_corpus(arguments, file_keys=file_keys, waits=True) as corpus,
         _open_checker(get_run_directory(arguments.directory, arguments.experiment)) as checker,
-        contextlib.closing(
-            CorpusMonitor(arguments, corpus, checker, exclusions, redaction_revision, barrier)
-        ) as monitor,
+        contextlib.ExitStack() as resources,
     ):
+        monitor = CorpusMonitor(arguments, corpus, checker, exclusions, redaction_revision, barrier)
+        for stop in (monitor.stop_sweeper, monitor.close):
+            resources.callback(stop)
         if file_keys is not None:
             monitor.file_keys = file_keys
         if used_file_keys is not None:
@@ -95,21 +99,14 @@ def _create_temporary_barrier(directory: Path) -> Iterator[SendBarrier]:
         barrier.release()
 
 
-def _iterate_inodes(paths: Iterable[str | bytes]) -> Iterator[tuple[int, int]]:
-    """Yields the device and the inode of each accessible one of `paths`."""
-    for path in map(os.fsdecode, paths):
-        record_access(path)
-        with contextlib.suppress(OSError):
-            status = Path(path).stat()
-            yield status.st_dev, status.st_ino
-    record_access(None)
-
-
 class CorpusMonitor:
     """Compares `corpus`, which was scanned with `exclusions`, with the files and the stored exclusions.
 
     The agent also sends without a request of the trainer, so a thread repeats the comparison and starts `barrier` at a
     change. Only the trainer's thread scans, because it reads the corpus. It compares through `checker`.
+
+    In a large collection, a check covers the settings and the files of the recently read passages. A CorpusSweeper
+    covers the rest, and a scan reads only the files that have changed.
 
     Attributes:
         file_keys: The files that later scans may read, also after an absence. Other commands change the corpus
@@ -132,9 +129,12 @@ class CorpusMonitor:
         self._checker, self._checker_mutex = checker, threading.Lock()
         self._exclusions = exclusions
         self._redaction_revision = redaction_revision
-        # The covered files that the checks have found without fingerprints, and those that were not read since.
-        self._seen_files, self._unread_files = dict[UnreadFile, float](), queue.SimpleQueue[UnreadFile]()
-        self._missing_paths = set[str]()
+        self._unread_file_filter = UnreadFileFilter()
+        self._unread_files = set[UnreadFile]()  # The checks have found them, and check_contracts has not read them.
+        self._missing_paths = list[str]()
+        self._passage_log, self._passage_log_mutex = PassageLog(self._run_directory), threading.Lock()
+        self._sweeper: CorpusSweeper | None = None
+        self._slow_check_count = 0
         self._barrier = barrier
         self.file_keys = self.used_file_keys = corpus.list_file_keys()
         self._thread: threading.Thread | None = None
@@ -151,27 +151,35 @@ class CorpusMonitor:
         self._thread = None
         self._stop_request.clear()
 
+    def stop_sweeper(self) -> None:
+        """Starts a barrier that lasts until the next scan, which must be complete."""
+        self._barrier.acquire()
+        if self._sweeper:
+            self._sweeper.close()
+        self._sweeper = None
+
     def find_change(self) -> bool:
-        """Checks every file, in any thread. Returns whether check_contracts may have anything to do."""
+        """Checks the files, in any thread. Returns whether check_contracts may have anything to do."""
         thread = self._thread
         try:
             with self._checker_mutex, _create_temporary_barrier(self._run_directory) as barrier:
+                is_requested = self._barrier.is_check_requested()
                 is_changed, _ = self._run_check(self._checker, barrier)
+                is_changed = is_changed or not self._answer_request(is_requested) or bool(self._unread_files)
         except Exception:  # check_contracts raises it again if it lasts.
             return True
         # A scan ends a check early, and replaces the thread.
-        is_monitored = thread and not self._stop_request.is_set() and thread.is_alive()
-        return is_changed or not is_monitored or not self._unread_files.empty() or self._has_new_texts()
+        return is_changed or not (thread and not self._stop_request.is_set() and thread.is_alive())
 
     def check_contracts(self) -> None:
-        """Checks every file and scans again after a change. Raises ContractWithdrawnError if a contract is gone."""
+        """Checks the files and scans again after a change.
+
+        Raises ContractWithdrawnError if a contract is gone. Call end_scan to continue after that.
+        """
         with self._checker_mutex, _create_temporary_barrier(self._run_directory) as barrier:
             is_changed, _ = self._run_check(self._checker, barrier)
             # The thread does not read these, because it would block all updates beside a busy excluded directory.
-            files = [self._unread_files.get() for _ in range(self._unread_files.qsize())]
-            if not is_changed and (files or self._has_new_texts()):
-                is_changed = self._corpus.withhold_files(self._arguments.data, self._exclusions, files)
-            if is_changed:
+            if is_changed or self._withhold_files():
                 self._scan_again()
         self.resolve_change()
 
@@ -180,54 +188,106 @@ class CorpusMonitor:
         if self._thread and not self._thread.is_alive():
             self._scan_again()
 
-    def record_scan(self) -> bool:
-        """Returns whether a contract was withdrawn, until the end of the scan that the corpus has just completed.
+    def record_scan(self, paths: Collection[bytes] | None = None) -> bool:
+        """Returns whether a contract was withdrawn, until the end of the scan of `paths` that has just completed.
 
         Changes during that scan are read by a second one. A file that changes during the second one is dropped, because
         further scans may never end without a change.
         """
         directory = self._run_directory
-        storage.update_listings(list_roots(self._arguments.data))
-        if self._list_changed_files():
-            self._scan_files()
-            if file_ids := self._list_changed_files():
+        if paths is None:
+            storage.update_listings(list_roots(self._arguments.data))
+        if file_ids := self._list_changed_files(paths):
+            self._scan_files(paths := self._corpus.list_file_paths(file_ids) if self._is_large() else None)
+            if file_ids := self._list_changed_files(paths):
                 dropped_keys = self._corpus.drop_files(self._arguments.data, self._exclusions, file_ids)
                 self.file_keys = numpy.setdiff1d(self.file_keys, dropped_keys)
                 report_scan(self._corpus, self._arguments.data, directory / PROBLEMS_FILE_NAME)
+        if self._withhold_files():
+            report_scan(self._corpus, self._arguments.data, directory / PROBLEMS_FILE_NAME)
         is_withdrawn = record_contracts(directory, self._corpus.list_digests())
         self._report_missing_files()
         return is_withdrawn
 
     def end_scan(self) -> None:
         """Follows record_scan. Ends the barrier, unless a pattern or the link of --data is new. Starts the thread."""
+        if self._is_large():
+            self._start_sweeper()
         if not self._is_selection_changed():
             self._barrier.end_scan()
         self._thread = threading.Thread(target=self._wait_for_change, daemon=True)
         self._thread.start()
 
+    def _is_large(self) -> bool:
+        query = "SELECT count(*) FROM (SELECT 1 FROM dependencies LIMIT ?)"
+        file_count = self._corpus.query_number(query, MAXIMUM_SMALL_FILE_COUNT + 1)
+        return (
+            bool(self._sweeper) or file_count > MAXIMUM_SMALL_FILE_COUNT or self._slow_check_count >= SLOW_CHECK_COUNT
+        )
+
+    def _start_sweeper(self) -> None:
+        self._sweeper = self._sweeper or CorpusSweeper(
+            self._corpus.path, self._arguments.data, self._exclusions, self._get_pause_seconds(), self._add_unread_files
+        )
+        self._sweeper.missing_paths = self._missing_paths
+
+    def _get_pause_seconds(self) -> float:
+        is_remote = any(map(storage.is_remote, list_roots(self._arguments.data)))
+        return MINIMUM_REMOTE_PAUSE_SECONDS if is_remote else MINIMUM_PAUSE_SECONDS
+
+    def _add_unread_files(self, files: set[UnreadFile]) -> None:
+        self._unread_files |= files
+        if any(file.covers for file in files):
+            self._barrier.request_check()
+
     def _has_new_texts(self) -> bool:
         """Another process can store the text of an excluded file before a check of this one finds that file."""
         return get_text_revision(self._arguments.directory) != self._corpus.text_revision
 
-    def _list_changed_files(self) -> list[int]:
+    def _withhold_files(self) -> bool:
+        """Returns whether the unread files or the new texts have withheld a contract."""
+        is_changed = False
+        for _ in range(2):  # The texts that the first call stores are new too.
+            if (files := self._unread_files.copy()) or self._has_new_texts():
+                is_changed |= self._corpus.withhold_files(self._arguments.data, self._exclusions, files)
+                if is_changed:
+                    self._barrier.acquire()
+                self._unread_files -= files
+        return is_changed
+
+    def _list_changed_files(self, paths: Collection[bytes] | None) -> list[int]:
         """Uses its own checker, because another thread may be using that of find_change."""
         with _open_checker(self._run_directory) as (thread, corpus):
+            if paths is not None:
+                return sorted(thread.call_function(lambda: corpus.check_files(paths)))
             return thread.call_function(lambda: sorted(set(corpus.iterate_file_checks()) - {0}))
 
     def _scan_again(self) -> None:
         self.close()
         self._barrier.begin_scan()
-        self._scan_files()
-        if self.record_scan():
+        paths = self._take_changed_paths()
+        self._scan_files(paths)
+        if self.record_scan(paths):
             raise ContractWithdrawnError
         self.end_scan()
 
-    def _scan_files(self) -> None:
-        # A deleted pattern applies until the next start, at which the agent detects a lost file.
-        self._exclusions = list(dict.fromkeys(self._exclusions + list_exclusions(self._arguments)))
-        self._redaction_revision = load_redactor(self._exclusions).revision
-        problems_path = self._run_directory / PROBLEMS_FILE_NAME
-        scan_contracts(self._corpus, self._arguments.data, self._exclusions, problems_path, self.file_keys)
+    def _take_changed_paths(self) -> set[bytes] | None:
+        """Returns None if the scan must be complete."""
+        if not self._sweeper or (findings := self._sweeper.take_findings()).needs_scan:
+            return None
+        if len(findings.changed_paths) > MAXIMUM_CHANGED_COUNT or call_in_access_thread(self._is_selection_changed):
+            return None
+        return findings.changed_paths
+
+    def _scan_files(self, paths: Collection[bytes] | None) -> None:
+        if paths is None:
+            self.stop_sweeper()
+            # A deleted pattern applies until the next start, at which the agent detects a lost file.
+            self._exclusions = list(dict.fromkeys(self._exclusions + list_exclusions(self._arguments)))
+            self._redaction_revision = load_redactor(self._exclusions).revision
+            self._unread_files.clear()
+        self._corpus.scan_files(self._arguments.data, self._exclusions, self.file_keys, paths)
+        report_scan(self._corpus, self._arguments.data, self._run_directory / PROBLEMS_FILE_NAME)
 
     def _report_missing_files(self) -> None:
         """Appends to the report of the last scan, which names only the files that it has listed."""
@@ -239,28 +299,23 @@ class CorpusMonitor:
             logger.warning(message, len(paths), storage.format_location(paths[0]), problems_path)
         # A file that exists although a scan has not listed it must not cause one scan after another.
         unlisted_paths = set(filter(storage.is_present, self._missing_paths))
-        self._missing_paths = set(self._corpus.iterate_missing_paths(self.file_keys)) - unlisted_paths
+        self._missing_paths = sorted(set(self._corpus.iterate_missing_paths(self.file_keys)) - unlisted_paths)
 
     def _iterate_exclusion_checks(self, corpus: Corpus) -> Iterator[bool]:
         """Yields True if an exclusion covers a used file through a new link, and False at each other step."""
         if not self._exclusions:
             return
         selection = Selection(self._arguments.data, self._exclusions, self._arguments.directory, is_review=True)
-        files = set[UnreadFile]()
+        files = []
         for file in selection.iterate_unread_files(may_have_excluded_text):
-            files.update([file] if file and self._seen_files.get(file, 0) <= time.monotonic() else [])
+            files += [file] if file else []
             yield False
-        for file in files:
-            self._unread_files.put(file)
-        self._seen_files = self._seen_files | dict.fromkeys(files, time.monotonic() + RETRY_INTERVAL_SECONDS)
-        if inodes := set(_iterate_inodes(bytes(file.path) for file in files if file.is_linked and file.covers)):
-            yield from (inode in inodes for inode in _iterate_inodes(corpus.list_used_paths()))
+        self._add_unread_files(new_files := self._unread_file_filter.select_files(files))
+        yield has_link_to_used_file(corpus, new_files)
 
     def _iterate_file_checks(self, corpus: Corpus) -> Iterator[bool]:
         yield from map(bool, corpus.iterate_file_checks())
-        for path in self._missing_paths:
-            record_access(path)
-            yield storage.is_present(path)
+        yield bool(list_present_paths(self._missing_paths))
 
     def _run_check(
         self, checker: Checker, barrier: SendBarrier, on_poll: Callable[[], object] = lambda: None
@@ -281,6 +336,10 @@ class CorpusMonitor:
 
     def _find_change(self, corpus: Corpus) -> bool:
         """Checks the used files last, so that a slow excluded directory does not outdate their result."""
+        with self._passage_log_mutex:  # The check that has taken a passage ends first.
+            if sweeper := self._sweeper:
+                return sweeper.find_change(self._passage_log) or self._is_selection_changed()
+            self._passage_log.take_new_keys()
         storage.update_listings(list_roots(self._arguments.data))
         for is_changed in itertools.chain(self._iterate_exclusion_checks(corpus), self._iterate_file_checks(corpus)):
             if is_changed or self._stop_request.is_set():
@@ -294,6 +353,23 @@ class CorpusMonitor:
             return True
         return not set(self._exclusions).issuperset(list_exclusions(self._arguments))
 
+    def _answer_request(self, is_requested: bool) -> bool:
+        """Follows a check that has found no change. Returns whether the agent may take an update from its residual."""
+        if self._stop_request.is_set():  # It may have ended the check.
+            return False
+        if any(file.covers for file in self._unread_files.copy()) or self._has_new_texts():
+            self._barrier.request_check()
+            return False
+        if is_requested:
+            self._barrier.confirm_check()
+        return True
+
+    def _record_duration(self, duration_seconds: float) -> None:
+        if not self._sweeper:
+            self._slow_check_count = self._slow_check_count + 1 if duration_seconds > MAXIMUM_CHECK_SECONDS else 0
+            if self._slow_check_count >= SLOW_CHECK_COUNT:
+                self._start_sweeper()
+
     def _wait_for_stop(self, timeout_seconds: float) -> bool:
         """Returns whether a stop is requested. An expired heartbeat ends the wait, because only a check restores it."""
         interval_count = math.ceil(timeout_seconds)
@@ -303,21 +379,22 @@ class CorpusMonitor:
         return self._stop_request.is_set()
 
     def _wait_for_change(self) -> None:
-        is_remote = any(map(storage.is_remote, list_roots(self._arguments.data)))
-        pause_seconds = MINIMUM_REMOTE_PAUSE_SECONDS if is_remote else MINIMUM_PAUSE_SECONDS
         with _create_temporary_barrier(self._run_directory) as barrier:
             try:
                 with _open_checker(self._run_directory) as checker:
                     while True:
                         has_expired, lapse_count = not self._barrier.renew_heartbeat(), self._barrier.lapse_count
+                        is_requested = self._barrier.is_check_requested()
                         is_changed, duration_seconds = self._run_check(checker, barrier, self._barrier.renew_heartbeat)
                         if is_changed:
                             break
                         self._barrier.renew_heartbeat()  # It counts a pause at the end of the check.
                         if has_expired and self._barrier.lapse_count == lapse_count:
                             self._barrier.write_heartbeat()
+                        self._answer_request(is_requested)
+                        self._record_duration(0 if checker[0].was_blocked else duration_seconds)
                         barrier.release()
-                        if self._wait_for_stop(max(pause_seconds, PAUSE_FACTOR * duration_seconds)):
+                        if self._wait_for_stop(max(self._get_pause_seconds(), PAUSE_FACTOR * duration_seconds)):
                             return
             except Exception as error:  # The scan raises it again if it lasts.
                 logger.warning("cannot check the contracts, so nothing is sent until the next scan: %s", error)

@@ -7,13 +7,14 @@ import logging
 import os
 from pathlib import Path
 
+from sparsemerge.agent.client import Run
 from sparsemerge.agent.connection import acquire_trainer_lock, run_preflight
 from sparsemerge.agent.proxy import use_member_proxy
 from sparsemerge.agent.send_barrier import SendBarrier
 from sparsemerge.commands.corpus_monitor import CorpusMonitor, monitor_corpus
 from sparsemerge.commands.entry_point import parse_positive_integer, run_entry_point
 from sparsemerge.commands.scan import add_scan_arguments, run_scan, store_exclusions
-from sparsemerge.documents.corpus import Corpus
+from sparsemerge.documents.passage_log import TrainingCorpus
 from sparsemerge.errors import (
     BudgetExhaustedError,
     ContractWithdrawnError,
@@ -162,6 +163,27 @@ def _train_in_runs(arguments: argparse.Namespace, barrier: SendBarrier) -> None:
     monitors: list[CorpusMonitor] = []
     run_id = ""
 
+    def train_until_withdrawal(member: Member, run: Run) -> bool:
+        """Returns whether `run` has finished."""
+        with (
+            contextlib.suppress(ContractWithdrawnError),
+            contextlib.closing(TrainingCorpus(member.run_directory / "corpus.sqlite")) as corpus,
+        ):
+            train_on_corpus(
+                member,
+                run,
+                corpus,
+                monitors[0] if monitors else None,
+                lambda: selections[0].record_training(),
+                ModelOptions.from_arguments(arguments),
+                arguments.batch_size,
+                arguments.gradient_accumulation_steps,
+                arguments.epsilon,
+                arguments.distinct_contracts,
+            )
+            return True
+        return False
+
     def train_in_run(member: Member) -> None:
         nonlocal run_id
         with contextlib.ExitStack() as resources:
@@ -182,18 +204,10 @@ def _train_in_runs(arguments: argparse.Namespace, barrier: SendBarrier) -> None:
                 raise RunReplacedBeforeTrainingError
             run_id = run.run_id
             try:
-                train_on_corpus(
-                    member,
-                    run,
-                    resources.enter_context(contextlib.closing(Corpus(member.run_directory / "corpus.sqlite"))),
-                    monitors[0] if monitors else None,
-                    lambda: selections[0].record_training(),
-                    ModelOptions.from_arguments(arguments),
-                    arguments.batch_size,
-                    arguments.gradient_accumulation_steps,
-                    arguments.epsilon,
-                    arguments.distinct_contracts,
-                )
+                while not train_until_withdrawal(member, run):
+                    gc.collect()
+                    member.announce_preparation()
+                    processes.run_on_main(lambda: monitors[0].end_scan())
             except BudgetExhaustedError:  # The member expects this run's result even without a step.
                 processes.run_on_main(lambda: selections[0].record_training())
                 raise

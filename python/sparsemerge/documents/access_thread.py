@@ -5,11 +5,13 @@ Only a fatal signal ends a system call on a hard NFS mount or on FUSE, and Pytho
 
 import concurrent.futures
 import contextlib
+import functools
 import itertools
 import logging
 import queue
 import threading
-from collections.abc import Callable, Iterator
+import time
+from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar
 
 logger = logging.getLogger(__name__)
@@ -17,6 +19,10 @@ logger = logging.getLogger(__name__)
 # An access counts as blocked after this many polls. Unlike a clock, they do not advance while the process is paused.
 BLOCKED_POLL_COUNT, POLL_INTERVAL_SECONDS = 20, 0.25
 
+# map_accesses uses this many threads once a sample of accesses has waited this long for each, as on a file server.
+ACCESS_THREAD_COUNT, SAMPLE_LENGTH, MINIMUM_WAIT_SECONDS = 64, 4, 0.0002
+
+Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 
@@ -28,8 +34,9 @@ class AccessThread(threading.Thread):
         was_blocked: Whether an access blocked during the last call_function.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, logs_blocking: bool = True) -> None:
         super().__init__(daemon=True)
+        self._logs_blocking = logs_blocking
         self.access: tuple[str | None] = (None,)
         self.was_blocked = False
         self._jobs = queue.SimpleQueue[Callable[[], None] | None]()
@@ -70,7 +77,7 @@ class AccessThread(threading.Thread):
             on_poll()
             previous_access, access = access, self.access
             poll_count = poll_count + 1 if access is previous_access else 0
-            if poll_count == BLOCKED_POLL_COUNT and access[0]:
+            if poll_count == BLOCKED_POLL_COUNT and access[0] and self._logs_blocking:
                 self.was_blocked = True
                 on_block()
                 logger.warning("waiting for %s, whose file system does not respond; restore or unmount it", access[0])
@@ -95,6 +102,32 @@ def iterate_in_access_thread(items: Iterator[Result], batch_size: int, path: str
     with contextlib.closing(AccessThread()) as thread:
         while batch := thread.call_function(take_batch):
             yield from batch
+
+
+def map_accesses(function: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
+    """Returns the result for each item. On a local disk it uses no threads, which would be slower."""
+    results, start_time = list[Result](), time.perf_counter() - time.thread_time()
+    while len(results) < len(items):
+        wait_seconds = time.perf_counter() - time.thread_time() - start_time
+        if results and wait_seconds > MINIMUM_WAIT_SECONDS * len(results) and len(items) > len(results) + SAMPLE_LENGTH:
+            return results + _map_in_threads(function, items[len(results) :])
+        results += map(function, items[len(results) : len(results) + min(len(results) or SAMPLE_LENGTH, 64)])
+    return results
+
+
+def _map_in_threads(function: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
+    thread_count, caller = min(ACCESS_THREAD_COUNT, len(items) // 2), threading.current_thread()
+    bounds = [len(items) * index // thread_count for index in range(thread_count + 1)]
+    jobs: list[tuple[AccessThread, concurrent.futures.Future[list[Result]]]] = []
+    for start, end in itertools.pairwise(bounds):
+        with contextlib.closing(AccessThread()) as thread:
+            jobs.append((thread, thread.submit_function(functools.partial(list, map(function, items[start:end])))))
+    for thread, future in jobs:
+        while concurrent.futures.wait([future], POLL_INTERVAL_SECONDS / 2).not_done:
+            if isinstance(caller, AccessThread):
+                caller.access = thread.access
+    record_access(None)
+    return [result for _, future in jobs for result in future.result()]
 
 
 def record_access(description: str | None) -> None:

@@ -6,7 +6,7 @@ import functools
 import itertools
 import os
 import sqlite3
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 
 import numpy
@@ -15,17 +15,18 @@ from numpy.typing import NDArray
 from sparsemerge.documents import corpus_units, storage
 from sparsemerge.documents.access_thread import call_in_access_thread
 from sparsemerge.documents.corpus_database import CorpusDatabase
-from sparsemerge.documents.corpus_scan import CorpusScan, get_signature
+from sparsemerge.documents.corpus_scan import CorpusScan
 from sparsemerge.documents.evaluation_set import HELD_OUT_PERIOD
 from sparsemerge.documents.exclusion_store import get_text_revision
 from sparsemerge.documents.fingerprints import compute_key
 from sparsemerge.documents.listing import Roots, list_roots, resolve_data_directories
 from sparsemerge.documents.quarantine import load_approved_keys
 from sparsemerge.documents.selection import Selection, UnreadFile
+from sparsemerge.documents.signatures import list_signatures
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.run_directory import find_member_directory
 
-FILE_CHECKS_PER_QUERY = 1000
+FILE_CHECKS_PER_QUERY = 4000
 # Private training ignores `is_held_out`. This selects the passages that it reads in neither a contract nor its drafts.
 # With `are_distinct`, it reads a near-duplicate by its own `group_key`, whatever its `unit`.
 PRIVATE_HELD_OUT_CONDITION = f"""group_key % {HELD_OUT_PERIOD} = 0 AND NOT EXISTS (
@@ -58,15 +59,25 @@ class Corpus(CorpusDatabase):
         with self._translate_errors():
             super().__init__(database_path)
 
-    def scan_files(self, roots: Roots, lines: Sequence[str] = (), file_keys: FileKeys | None = None) -> CorpusSummary:
+    def scan_files(
+        self,
+        roots: Roots,
+        lines: Sequence[str] = (),
+        file_keys: FileKeys | None = None,
+        paths: Collection[bytes] | None = None,
+    ) -> CorpusSummary:
         """Reads new and changed files, and forgets removed ones and all that the `lines` of exclusions.txt exclude.
 
         With `file_keys`, a result of list_file_keys, all other files are reported instead of read.
+        With `paths`, it follows a scan with the same other arguments, and accesses only those files.
         """
-        storage.update_listings(list_roots(roots))
-        self.data_directories = call_in_access_thread(lambda: resolve_data_directories(roots))
+        if paths is None:
+            storage.update_listings(list_roots(roots))
+            self.data_directories = call_in_access_thread(lambda: resolve_data_directories(roots))
+        else:
+            call_in_access_thread(lambda: storage.update_objects(list(map(os.fsdecode, paths))))
         self.text_revision = get_text_revision(self.directory)
-        (selection := Selection(roots, lines, self.directory)).record_covered_files()
+        (selection := Selection(roots, lines, self.directory, paths=paths)).record_covered_files()
         selection.check_patterns()
         with self._translate_errors():
             CorpusScan(self, selection).read_files(lambda path: file_keys is None or self._has_file(file_keys, path))
@@ -85,7 +96,7 @@ class Corpus(CorpusDatabase):
         """Reports the files, which have changed since the last scan, as skipped. Returns their keys."""
         file_keys = self.list_file_keys()
         with self._translate_errors():
-            CorpusScan(self, Selection(roots, lines, self.directory)).drop_files(file_ids)
+            CorpusScan(self, Selection(roots, lines, self.directory, paths=())).drop_files(file_ids)
         return numpy.setdiff1d(file_keys, self.list_file_keys())
 
     def list_file_keys(self) -> FileKeys:
@@ -107,17 +118,44 @@ class Corpus(CorpusDatabase):
         )
 
     def iterate_file_checks(self) -> Iterator[int]:
-        """Yields for each approval and file on which a file's contracts depend 0 or, after a change, that file's id."""
+        """Yields the id of each file whose contracts depend on a changed approval or file, and 0 for other batches."""
+        yield from self.iterate_revoked_files()
+        row_id, file_ids = self.check_next_files(0)
+        while row_id:
+            yield from file_ids or [0]
+            row_id, file_ids = self.check_next_files(row_id)
+
+    def iterate_revoked_files(self) -> Iterator[int]:
+        """Yields the id of each file whose contracts have lost an approval."""
         query = "SELECT id, key FROM approvals CROSS JOIN files ON id = file WHERE is_given AND contract_count"
         if rows := self.execute(query).fetchall():
             approved_keys = load_approved_keys(self.directory)
             yield from (file_id for file_id, key in rows if key not in approved_keys)
+
+    def check_next_files(self, row_id: int) -> tuple[int, set[int]]:
+        """Checks a batch of `dependencies` after `row_id`. Returns its last row, or 0, and the changed files."""
         query = "SELECT rowid, file, path, signature FROM dependencies WHERE rowid > ? ORDER BY rowid LIMIT ?"
-        row_id = 0
-        while rows := self.execute(query, [row_id, FILE_CHECKS_PER_QUERY]).fetchall():
-            row_id, resolve_directory = rows[-1][0], functools.cache(os.path.realpath)
-            for _, file_id, path, signature in rows:
-                yield file_id if get_signature(path, resolve_directory) != signature else 0
+        rows = self.execute(query, [row_id, FILE_CHECKS_PER_QUERY]).fetchall()
+        return rows[-1][0] if rows else 0, self.check_dependencies([row[1:] for row in rows])
+
+    def check_files(self, paths: Iterable[bytes]) -> set[int]:
+        """Returns the ids of the files with `paths` whose contracts depend on a changed file."""
+        query = """SELECT file, dependencies.path, dependencies.signature
+            FROM files CROSS JOIN dependencies ON file = id WHERE files.path = ?"""
+        rows = [row for path in paths for row in self.execute(query, [path]).fetchall()]
+        storage.update_objects([os.fsdecode(path) for _, path, _ in rows])
+        return self.check_dependencies(rows)
+
+    @staticmethod
+    def check_dependencies(rows: Sequence[tuple[int, bytes, str]]) -> set[int]:
+        """Takes the file, the path and the signature of rows of `dependencies`. Returns the files with a change."""
+        signatures = list_signatures([path for _, path, _ in rows])
+        return {row[0] for row, signature in zip(rows, signatures, strict=True) if row[2] != signature}
+
+    def list_file_paths(self, file_ids: Iterable[int]) -> set[bytes]:
+        """Omits the files that are no longer in the corpus."""
+        query = "SELECT path FROM files WHERE id = ?"
+        return {path for file_id in file_ids for (path,) in self.execute(query, [file_id]).fetchall()}
 
     def iterate_missing_paths(self, file_keys: FileKeys) -> Iterator[str]:
         """Yields the files among `file_keys` that the last scan has not listed, unless it omitted a parent."""

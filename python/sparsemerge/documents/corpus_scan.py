@@ -3,28 +3,26 @@
 import collections
 import contextlib
 import dataclasses
-import functools
 import itertools
 import os
-import stat
 import time
-import zlib
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
-from sparsemerge.documents import evaluation_set, storage
-from sparsemerge.documents.access_thread import iterate_in_access_thread, record_access
+from sparsemerge.documents import evaluation_set
+from sparsemerge.documents.access_thread import iterate_in_access_thread
 from sparsemerge.documents.containers import CONTAINER_REASONS
 from sparsemerge.documents.corpus_database import CorpusDatabase
 from sparsemerge.documents.corpus_units import CHECKSUM_SHIFT, assign_units, get_compared_text
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.fingerprints import compute_group_key, compute_key, compute_key_digest
 from sparsemerge.documents.selection import Candidate, Selection
+from sparsemerge.documents.signatures import get_signature, list_signatures
 from sparsemerge.documents.similarity import compute_sketch
 from sparsemerge.documents.text_matcher import TextMatcher
 
 PASSAGE_LENGTH = 4000
-COMMIT_INTERVAL_SECONDS, LISTING_BATCH_SIZE = 5, 64
+COMMIT_INTERVAL_SECONDS, LISTING_BATCH_SIZE = 5, 1000
 INSERT_ABSENT_FILES = "REPLACE INTO absent_files (path) SELECT path FROM files WHERE contract_count AND {}"
 # Sorting once after the first scan avoids a random write per passage. The temporary files hold no text.
 CREATE_KEY_INDEX = """
@@ -59,8 +57,11 @@ class CorpusScan:
                 if time.monotonic() - commit_time > COMMIT_INTERVAL_SECONDS:
                     self._database.commit()
                     commit_time = time.monotonic()
-            self._database.execute(INSERT_ABSENT_FILES.format("scan != ?"), [scan])
-            self._database.execute("DELETE FROM files WHERE scan != ?", [scan])
+            paths = self._selection.paths
+            condition = "scan != ?" if paths is None else "scan != ? AND path = ?"
+            rows = [(scan,)] if paths is None else [(scan, path) for path in paths]
+            self._database.executemany(INSERT_ABSENT_FILES.format(condition), rows)
+            self._database.executemany(f"DELETE FROM files WHERE {condition}", rows)
 
     def drop_files(self, file_ids: Iterable[int]) -> None:
         """Reports the files as skipped."""
@@ -85,7 +86,11 @@ class CorpusScan:
             self._apply_excluded_texts()
         self._database.executescript(CREATE_KEY_INDEX)
         with self._database:
-            assign_units(self._database)
+            if self._selection.paths is None:
+                assign_units(self._database)
+            else:  # Grouping compares all contracts, so it waits for the next complete scan.
+                self._database.execute("UPDATE contracts SET unit = group_key WHERE unit IS NULL")
+                self._database.replace_setting("grouping", "")
             evaluation_set.split_new_contracts(self._database, self._selection.key)
 
     def _delete_unused_contracts(self) -> None:
@@ -117,11 +122,7 @@ class CorpusScan:
         """Appends the signature of each item before its read. Marks the unchanged files as seen by `scan`."""
         query = "SELECT id, signature, contract_count, is_retried FROM files WHERE path = ?"
         approvals_query = "SELECT key, is_given FROM approvals WHERE file = ?"
-        resolve_directory = functools.lru_cache(maxsize=1)(os.path.realpath)
-        pairs = (
-            (item, get_signature(os.fsencode(item), resolve_directory) if isinstance(item, Path) else None)
-            for item in self._selection.list_files()
-        )
+        pairs = _add_signatures(self._selection.list_files())
         for item, signature in iterate_in_access_thread(pairs, LISTING_BATCH_SIZE):
             if isinstance(item, Path):
                 row = self._database.execute(query, [path := os.fsencode(item)]).fetchone()
@@ -262,13 +263,7 @@ def _index_contract(candidate: Candidate) -> _IndexedContract:
     return _IndexedContract(candidate, digest, passages, sketch)
 
 
-def get_signature(path: bytes, resolve_directory: Callable[[bytes], bytes] = os.path.realpath) -> str:
-    """Includes the real location, because a file keeps its status when its directory is moved behind a link."""
-    record_access(os.fsdecode(path))
-    try:
-        status, location = storage.get_status(path), resolve_directory(path.rpartition(b"/")[0])
-        if stat.S_ISLNK(status.st_mode):
-            status = os.lstat(location := os.path.realpath(path))
-    except OSError:
-        return ""  # read_file reports the cause.
-    return f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns} {zlib.crc32(location)}"
+def _add_signatures(items: Iterator[Path | Problem]) -> Iterator[tuple[Path | Problem, str | None]]:
+    while batch := list(itertools.islice(items, LISTING_BATCH_SIZE)):
+        signatures = iter(list_signatures([bytes(item) for item in batch if isinstance(item, Path)]))
+        yield from ((item, next(signatures) if isinstance(item, Path) else None) for item in batch)

@@ -5,11 +5,11 @@ import errno
 import os
 import posixpath
 import re
-from collections.abc import Callable, Container, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from sparsemerge.documents import identities, storage
-from sparsemerge.documents.access_thread import record_access
+from sparsemerge.documents.access_thread import map_accesses, record_access
 from sparsemerge.documents.exclusions import Exclusion, PathMatcher, compile_patterns, is_inside
 from sparsemerge.documents.extraction import Problem, describe_access_error
 from sparsemerge.errors import SparsemergeError
@@ -37,6 +37,7 @@ METADATA_DIRECTORY = compile_patterns(
     ["__macosx", ".appledouble", "@eadir", ".spotlight-v100", ".fseventsd", ".temporaryitems"]
 )
 MAXIMUM_LINK_COUNT = 40  # As in Linux.
+ENTRIES_PER_BATCH = 1000
 
 Roots = Path | Sequence[Path]
 
@@ -85,6 +86,12 @@ def list_files(roots: Roots) -> Iterator[Path | Problem]:
     Links are followed, but never into a directory that is skipped.
     """
     return select_files([Walker(root, [], None) for root in list_roots(roots)])
+
+
+def create_path_filter(paths: Iterable[Path], includes_covered: bool = False) -> EntryFilter:
+    """Passes the entries on the way to each Entry.path in `paths` and, with `includes_covered`, all covered ones."""
+    names = {(str(item.parent), item.name) for path in paths for item in (path, *path.parents)}
+    return lambda _, parent, name, __: (str(parent.path), name) in names or (includes_covered and bool(parent.covers))
 
 
 def select_files(walkers: Sequence["Walker"], filter_entry: EntryFilter | None = None) -> Iterator[Path | Problem]:
@@ -183,33 +190,41 @@ class Walker:
     def _list_children(
         self, parent: Entry, children: Sequence[tuple[bool, str, bool]], omitted_paths: Container[object]
     ) -> Iterator[Entry]:
-        for is_directory, name, is_link in children:
-            location = posixpath.join(parent.real_path, name)
-            is_metadata = (METADATA_DIRECTORY if is_directory else METADATA_FILE).match(name)
-            # A link in a recycle bin has been deleted or replaced, but its target has not.
-            if is_metadata or (is_link and parent.is_retained) or (not is_directory and location in omitted_paths):
-                continue
-            record_access(location)
-            entry = Entry(parent.path / name, posixpath.join(parent.route, name), location, is_directory, parent)
-            entry.covers, entry.is_retained, steps = set(parent.covers), parent.is_retained, [location]
-            try:
-                if is_link:
-                    entry.real_path, link_steps = _resolve_path(parent.real_path, name)
-                    steps += [step for step in link_steps if step != location and step not in self._root_steps]
-                if self._own_directory in steps:
-                    continue
-                self._match_entry(entry, steps)
-                if not entry.matches and (reason := next(filter(None, map(_get_skip_reason, steps)), None)):
-                    entry.covers, entry.problem = set(parent.covers), Problem(str(entry.path), "skipped", reason)
-                    entry.is_retained = not is_link
-            except OSError as error:
-                entry.problem = describe_access_error(str(entry.path), error)
-            origins = (location, self.real_root) if is_link and entry.covers else ()
-            if any(is_inside(path, entry.real_path) for path in origins):
-                # An excluded link to a parent directory does not withhold everything else in that directory.
-                entry.status, entry.is_directory = None, False
-                entry.problem = Problem(str(entry.path), "skipped", "it links to a parent directory")
-            yield entry
+        for start in range(0, len(children), ENTRIES_PER_BATCH):
+            batch = children[start : start + ENTRIES_PER_BATCH]
+            yield from filter(
+                None, map_accesses(lambda child: self._create_entry(parent, *child, omitted_paths), batch)
+            )
+
+    def _create_entry(
+        self, parent: Entry, is_directory: bool, name: str, is_link: bool, omitted_paths: Container[object]
+    ) -> Entry | None:
+        location = posixpath.join(parent.real_path, name)
+        is_metadata = (METADATA_DIRECTORY if is_directory else METADATA_FILE).match(name)
+        # A link in a recycle bin has been deleted or replaced, but its target has not.
+        if is_metadata or (is_link and parent.is_retained) or (not is_directory and location in omitted_paths):
+            return None
+        record_access(location)
+        entry = Entry(parent.path / name, posixpath.join(parent.route, name), location, is_directory, parent)
+        entry.covers, entry.is_retained, steps = set(parent.covers), parent.is_retained, [location]
+        try:
+            if is_link:
+                entry.real_path, link_steps = _resolve_path(parent.real_path, name)
+                steps += [step for step in link_steps if step != location and step not in self._root_steps]
+            if self._own_directory in steps:
+                return None
+            self._match_entry(entry, steps)
+            if not entry.matches and (reason := next(filter(None, map(_get_skip_reason, steps)), None)):
+                entry.covers, entry.problem = set(parent.covers), Problem(str(entry.path), "skipped", reason)
+                entry.is_retained = not is_link
+        except OSError as error:
+            entry.problem = describe_access_error(str(entry.path), error)
+        origins = (location, self.real_root) if is_link and entry.covers else ()
+        if any(is_inside(path, entry.real_path) for path in origins):
+            # An excluded link to a parent directory does not withhold everything else in that directory.
+            entry.status, entry.is_directory = None, False
+            entry.problem = Problem(str(entry.path), "skipped", "it links to a parent directory")
+        return entry
 
     def _match_entry(self, entry: Entry, steps: Sequence[str], uses_current_root: bool = True) -> None:
         """Applies the exclusions to the paths through which `entry` is reached. Raises OSError."""

@@ -6,7 +6,7 @@ import itertools
 import logging
 import os
 import time
-from collections.abc import Callable, Container, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -26,7 +26,15 @@ from sparsemerge.documents.fingerprints import (
     join_fingerprints,
     load_key,
 )
-from sparsemerge.documents.listing import Entry, EntryFilter, Roots, Walker, list_roots, select_files
+from sparsemerge.documents.listing import (
+    Entry,
+    EntryFilter,
+    Roots,
+    Walker,
+    create_path_filter,
+    list_roots,
+    select_files,
+)
 from sparsemerge.documents.moved_directories import MoveDetector
 from sparsemerge.documents.parallel_reading import Files, read_files
 from sparsemerge.documents.quarantine import check_quarantine, load_approved_keys
@@ -77,9 +85,19 @@ class Selection:
     """Applies the `lines` of exclusions.txt and the approvals in the member's `directory` to `roots`.
 
     A review writes nothing, and gives paths below each root as it is spelled instead of below its real path.
+    With `paths`, record_covered_files and list_files visit only those files.
     """
 
-    def __init__(self, roots: Roots, lines: Sequence[str], directory: Path, is_review: bool = False) -> None:
+    def __init__(
+        self,
+        roots: Roots,
+        lines: Sequence[str],
+        directory: Path,
+        is_review: bool = False,
+        paths: Collection[bytes] | None = None,
+    ) -> None:
+        self.paths = paths
+        self._filter_entry = None if paths is None else create_path_filter(Path(os.fsdecode(path)) for path in paths)
         self._roots, self._directory, self._is_review = list_roots(roots), directory, is_review
         self.exclusions = exclusion_store.load_exclusions(directory, [*itertools.filterfalse(is_redaction_line, lines)])
         self.key = load_key(directory, is_writable=not is_review)
@@ -88,6 +106,7 @@ class Selection:
         self._unread_problems: list[Problem] = []  # Of covered files and directories.
         # The files that record_covered_files could not read completely, so that any of their records may match.
         self.incomplete_files = set[Path]()
+        self.covered_directories = set[Path]()  # The outermost ones that iterate_unread_files has visited.
 
     @functools.cached_property
     def _walkers(self) -> list[Walker]:
@@ -161,6 +180,8 @@ class Selection:
 
     def _list_unread_files(self) -> list[UnreadFile]:
         """Walks again after it has found a moved directory."""
+        if self._filter_entry:  # A move shows only in a complete walk.
+            return call_in_access_thread(lambda: list(filter(None, self.iterate_unread_files(self._filter_entry))))
         detector = MoveDetector(self.exclusions, self._texts.values())
         files = call_in_access_thread(lambda: list(filter(None, self.iterate_unread_files(None, detector))))
         candidates, create_matcher = detector.list_candidates(), functools.cache(detector.create_matcher)
@@ -261,7 +282,7 @@ class Selection:
 
     def list_files(self) -> Iterator[Path | Problem]:
         """Follows record_covered_files. Is listing.list_files with the exclusions."""
-        return _report_progress(select_files(self._walkers), "contracts", None)
+        return _report_progress(select_files(self._walkers, self._filter_entry), "contracts", None)
 
     def read_candidates(self, items: Iterable[Path | Problem], convert: Callable[[Candidate], Item]) -> Files[Item]:
         """Is read_files for the result of list_files. `convert` can run in another process."""
@@ -332,6 +353,8 @@ class Selection:
 
     def _record_entry(self, walker: Walker, entry: Entry) -> None:
         self._record_matches(walker, entry.matches)
+        if entry.covers and entry.is_directory and not (entry.parent and entry.parent.covers):
+            self.covered_directories.add(entry.path)
         if entry.covers and entry.problem and entry.problem.kind == "unreadable":
             self._unread_problems.append(entry.problem)
         for exclusion in entry.covers if entry.status else ():

@@ -13,22 +13,24 @@ import re
 import stat
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import IO, Any, NamedTuple
+from typing import IO, Any, NamedTuple, TypeVar
 
-from sparsemerge.documents.access_thread import record_access
+from sparsemerge.documents.access_thread import map_accesses, record_access
 from sparsemerge.errors import SparsemergeError
 
 logger = logging.getLogger(__name__)
 
 URL_PREFIX, PATH_PREFIX = "s3://", "/s3:/"
-RETRY_INTERVAL_SECONDS = 5
+# It exceeds the time after which an access counts as blocked.
+RETRY_INTERVAL_SECONDS = 6
 BLOCK_BYTES = 8 << 20
 # A prefix has no change time. This one always counts as recent.
 FUTURE_NANOSECONDS = 2**63 - 1
 
 AnyPath = str | bytes | Path
+Result = TypeVar("Result")
 
 
 class _Listing(NamedTuple):
@@ -36,6 +38,25 @@ class _Listing(NamedTuple):
 
     objects: dict[str, tuple[int, int]]
     children: dict[str, set[tuple[bool, str]]]
+
+    def add_object(self, path: str, item: dict[str, Any]) -> None:
+        """`item` is an element of the response to ListObjectsV2."""
+        self.objects[path], is_parent = (
+            (item["Size"], _compute_hash(f"{item.get('ETag')} {item.get('LastModified')}")),
+            False,
+        )
+        while path.startswith(PATH_PREFIX):
+            path, _, name = path.rpartition("/")
+            if (is_parent, name) in self.children[path]:
+                return
+            self.children[path].add((is_parent, name))
+            is_parent = True
+
+    def remove_object(self, path: str) -> None:
+        """Keeps its parents."""
+        if self.objects.pop(path, None):
+            directory, _, name = path.rpartition("/")
+            self.children[directory].discard((False, name))
 
 
 _listings: dict[str, _Listing] = {}  # By root.
@@ -62,19 +83,40 @@ def update_listings(roots: Iterable[Path], is_forced: bool = True) -> None:
     for root in map(str, filter(is_remote, roots)):
         record_access(None)
         with _listing_mutex:
-            has_failed = False
-            while is_forced or root not in _listings:
+            if root in _listings and is_forced:
+                _listings[root] = _repeat_request(functools.partial(_list_objects, root), root)
+            elif root not in _listings:
                 try:
                     _listings[root] = _list_objects(root)
-                    break
                 except Exception as error:  # botocore's errors are no OSError.
-                    if root not in _listings:
-                        raise SparsemergeError(f"cannot list {format_location(root)}: {error}") from error
-                    if not has_failed:
-                        logger.warning("cannot list %s: %s", format_location(root), error)
-                        record_access(format_location(root))
-                    has_failed = True
-                    time.sleep(RETRY_INTERVAL_SECONDS)
+                    raise SparsemergeError(f"cannot list {format_location(root)}: {error}") from error
+
+
+def update_objects(paths: Sequence[str]) -> None:
+    """Updates the status of the remote ones of `paths`, with one request for each. It waits through an outage."""
+    if not (paths := list(filter(is_remote, paths))):
+        return
+    _create_file_system(os.getpid())
+    with _listing_mutex:
+        items = map_accesses(lambda path: _repeat_request(functools.partial(_find_object, path), path), paths)
+        _listings.pop("", None)  # It has the objects of a process that lists no root.
+        for path, item in zip(paths, items, strict=True):
+            for root in [root for root in _listings if root and f"{path}/".startswith(f"{root}/")] or [""]:
+                listing = _listings.setdefault(root, _Listing({}, collections.defaultdict(set)))
+                listing.add_object(path, item) if item else listing.remove_object(path)
+
+
+def _repeat_request(send_request: Callable[[], Result], path: str) -> Result:
+    has_failed = False
+    record_access(format_location(path))
+    while True:
+        try:
+            return send_request()
+        except Exception as error:  # botocore's errors are no OSError.
+            if not has_failed:
+                logger.warning("cannot list %s: %s", format_location(path), error)
+            has_failed = True
+            time.sleep(RETRY_INTERVAL_SECONDS)
 
 
 def get_status(path: AnyPath) -> os.stat_result:
@@ -147,20 +189,35 @@ def _create_file_system(process_id: int) -> Any:
     return s3fs.S3FileSystem(use_listings_cache=False, skip_instance_cache=True)
 
 
+def _iterate_objects(prefix: str, **parameters: object) -> Iterator[tuple[str, dict[str, Any]]]:
+    """Yields the path and the description of each object. S3FileSystem.find takes quadratic time for many prefixes."""
+    file_system, (bucket, _, key) = _create_file_system(os.getpid()), prefix.removeprefix(PATH_PREFIX).partition("/")
+    while True:
+        page = file_system.call_s3("list_objects_v2", Bucket=bucket, Prefix=key, **parameters, **file_system.req_kw)
+        record_access(format_location(prefix.rstrip("/")))  # A server that does not answer is a blocked access.
+        yield from ((f"{PATH_PREFIX}{bucket}/{item['Key']}", item) for item in page.get("Contents", []))
+        if not page.get("IsTruncated"):
+            return
+        parameters["ContinuationToken"] = page["NextContinuationToken"]
+
+
+def _find_object(path: str) -> dict[str, Any] | None:
+    """Unlike HeadObject, a listing needs no other permission, and has the time of the other listings."""
+    first_path, item = next(_iterate_objects(path, MaxKeys=1), ("", None))
+    return item if first_path == path else None
+
+
 def _list_objects(root: str) -> _Listing:
     listing, invalid_keys = _Listing({}, collections.defaultdict(set)), []
-    for key, item in _create_file_system(os.getpid()).find(format_location(root), detail=True).items():
-        if key.endswith("/") or item["type"] != "file":  # The console creates an object for each directory.
+    for path, item in _iterate_objects(f"{root}/"):
+        if path.endswith("/"):  # The console creates an object for each directory.
             continue
-        if not {"", ".", ".."}.isdisjoint(key.split("/")):
+        if {"", ".", ".."}.isdisjoint((key := path.removeprefix(PATH_PREFIX)).split("/")):
+            listing.add_object(path, item)
+        else:
             invalid_keys.append(key)
-            continue
-        path, is_parent = PATH_PREFIX + key, False
-        listing.objects[path] = item["size"], _compute_hash(f"{item.get('ETag')} {item.get('LastModified')}")
-        while path.startswith(PATH_PREFIX):
-            path, _, name = path.rpartition("/")
-            listing.children[path].add((is_parent, name))
-            is_parent = True
+    if not listing.objects and (named_item := _find_object(root)):
+        listing.add_object(root, named_item)
     if invalid_keys and root not in _listings:
         logger.warning("%d objects, such as %r, are skipped: a key has //, . or ..", len(invalid_keys), invalid_keys[0])
     return listing

@@ -1,0 +1,66 @@
+"""Tells the monitor which passages the processes of a trainer have read, so that it checks their files first."""
+
+import contextlib
+import fcntl
+import os
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+from typing import IO, Any
+
+from sparsemerge.documents.corpus import Corpus
+
+FILE_NAME = "read-passages"
+# A key, and whether it is of the evaluation set.
+ENTRY = struct.Struct("<q?")
+MAXIMUM_RECENT_COUNT = 50_000
+
+
+class TrainingCorpus(Corpus):
+    """A corpus that logs each passage that is read."""
+
+    def get_record(self, key: int) -> dict[str, Any]:
+        """Overrides Corpus.get_record."""
+        query = """SELECT is_held_out > 0 FROM samples CROSS JOIN contracts ON id = contract
+            WHERE samples.objective IN ('text', 'completion', 'chat') AND key = ? LIMIT 1"""
+        record = super().get_record(key)
+        with _lock_log(self.path.with_name(FILE_NAME)) as file:
+            file.write(ENTRY.pack(key, self.query_number(query, key)))
+        return record
+
+
+class PassageLog:
+    """Reads the log in `run_directory`. Only one process does.
+
+    Attributes:
+        held_out_keys: The trainer reads these passages once, and evaluates each version on them.
+        recent_keys: At least the last MAXIMUM_RECENT_COUNT passages, the oldest first.
+    """
+
+    def __init__(self, run_directory: Path) -> None:
+        self._path = run_directory / FILE_NAME
+        self.held_out_keys, self.recent_keys = set[int](), dict[int, None]()
+        with _lock_log(self._path) as file:
+            file.truncate(0)
+
+    def take_new_keys(self) -> list[int]:
+        """Empties the file, and returns its keys."""
+        with _lock_log(self._path) as file:
+            entries = list(ENTRY.iter_unpack(file.read()))
+            file.truncate(0)
+        for key, is_held_out in entries:
+            self.held_out_keys.update([key] * is_held_out)
+            self.recent_keys[key] = self.recent_keys.pop(key, None)
+        if len(self.recent_keys) > 2 * MAXIMUM_RECENT_COUNT:
+            self.recent_keys = dict.fromkeys(list(self.recent_keys)[-MAXIMUM_RECENT_COUNT:])
+        return [key for key, _ in entries]
+
+
+@contextlib.contextmanager
+def _lock_log(path: Path) -> Iterator[IO[bytes]]:
+    with os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND, 0o600), "r+b", buffering=0) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        try:
+            yield file
+        finally:
+            fcntl.flock(file, fcntl.LOCK_UN)  # A forked process can share the descriptor.
