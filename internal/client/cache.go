@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -12,6 +13,8 @@ const (
 	// cacheStallTimeout applies to the first cache of a download, and doubles with the second and the third.
 	cacheStallTimeout = time.Second
 	cacheRetryDelay   = 5 * time.Second
+	// cacheHeaderTimeout ends the wait for a cache's response, whatever heartbeats it sends.
+	cacheHeaderTimeout = 4 * time.Second
 )
 
 // hasFasterCache reports whether the member should leave the cache at address, which is one of caches. If several are equally
@@ -26,6 +29,7 @@ func (c *Client) hasFasterCache(address string, caches []string) bool {
 func (d *download) openFromCache() bool {
 	message := newRequest(protocol.RouteCacheBlob, d.expected.Digest)
 	message.offset, message.isDownload, message.isForCache = d.message.offset, true, true
+	message.untrustedTimeout = cacheHeaderTimeout + d.client.getExtraStallTime()
 	for d.ctx.Err() == nil {
 		index := slices.IndexFunc(d.caches, func(address string) bool { return !d.client.hasFasterCache(address, d.caches) })
 		if index < 0 {
@@ -41,9 +45,12 @@ func (d *download) openFromCache() bool {
 			d.address, d.body, d.isFromCache = address, body, true
 			return true
 		}
-		if protocol.GetCode(err) == protocol.CodeGone { // The other caches would ask the same coordinators.
-			d.caches = nil
+		isGone := protocol.GetCode(err) == protocol.CodeGone
+		if isGone || errors.Is(err, errHeaderTimeout) {
 			d.client.recordTransfer(transferPath{address: address, isHeaderDelay: true}, transfer{duration: max(0, time.Since(startTime)-roundTripAllowance)})
+		}
+		if isGone { // The other caches would ask the same coordinators.
+			d.caches = nil
 		} else if d.ctx.Err() == nil {
 			d.client.cache.recordTransfer(address, false)
 		}

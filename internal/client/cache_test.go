@@ -18,6 +18,7 @@ import (
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/wait"
 )
 
 // startWithCache returns a member that is assigned to a cache, and has read a view from a coordinator that serves content.
@@ -54,6 +55,12 @@ func TestFaultyCacheCostsOneRetry(t *testing.T) {
 	}{
 		"false refusal": {func(writer http.ResponseWriter, _ *http.Request) { writeRefusal(writer, protocol.CodeRevoked) }, len(content), false},
 		"stall":         {func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }, len(content), false},
+		"endless heartbeats": {func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set(protocol.HeaderHeartbeatSeconds, "10")
+			for wait.SleepForDuration(request.Context(), 100*time.Millisecond) {
+				writer.WriteHeader(http.StatusProcessing)
+			}
+		}, len(content), false},
 		"disconnection": {func(writer http.ResponseWriter, _ *http.Request) {
 			writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
 			_, _ = writer.Write(content[:100_000])
@@ -153,4 +160,19 @@ func (b eofOnCancelBody) Read(buffer []byte) (int, error) {
 		err = io.EOF
 	}
 	return count, err
+}
+
+func TestProbeReadsLittleOfAnEndlessResponse(t *testing.T) {
+	content, _ := createDelta()
+	sentBytes := make(chan int, 1)
+	cache := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		total := 0
+		for count, err := 0, error(nil); err == nil; total += count {
+			count, err = writer.Write(content)
+		}
+		sentBytes <- total
+	}))
+	defer cache.Close()
+	startWithCache(t, content, cache.Client(), cache.Listener.Addr().String())
+	require.Less(t, <-sentBytes, 64<<20, "expected only what the sockets buffer")
 }

@@ -22,6 +22,8 @@ import (
 
 const maximumRefusalSize = 64 << 10
 
+var errHeaderTimeout = errors.New("the server sent only heartbeats")
+
 // request is the part of an HTTP request that stays the same between attempts.
 type request struct {
 	method, path   string
@@ -34,6 +36,9 @@ type request struct {
 	isForCache     bool
 	isView         bool
 	isManifest     bool
+	// untrustedTimeout is set for a server that may be malicious. It bounds the wait for the response's header, and the
+	// server's silences do not lengthen the client's other timeouts.
+	untrustedTimeout time.Duration
 	// upload is set if the body is resumable. Earlier attempts have then sent it up to uploadOffset, within uploadDuration.
 	upload         *uploadProgress
 	uploadOffset   int64
@@ -71,6 +76,10 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 		cancel(cause)
 	}
 	timer := &stallTimer{timeout: stallTimeout, cancel: abort, silence: c.silence, getDownloadTime: func() *time.Time { return c.getDownloadTime(address, message.isForCache) }}
+	if message.untrustedTimeout > 0 {
+		timer.silence = new(silenceEstimate)
+		defer time.AfterFunc(message.untrustedTimeout, func() { cancel(errHeaderTimeout) }).Stop()
+	}
 	timer.probeServer = func() bool {
 		if message.isForCache { // A lost store would answer no probe, and so keep its upload while downloads continue.
 			return c.probeServer(ctx, c.getAddress())
@@ -107,7 +116,7 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 		},
 		TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
 			if err == nil {
-				c.silence.addSample(time.Since(*handshakeTime.Load()))
+				timer.silence.addSample(time.Since(*handshakeTime.Load()))
 			}
 		},
 		GotConn: func(info httptrace.GotConnInfo) {

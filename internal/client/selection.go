@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"sync"
 	"time"
@@ -62,9 +63,7 @@ func (c *Client) selectServers(ctx context.Context, selection *serverSelection, 
 		state.probeTime, state.probeInterval = time.Now(), min(max(2*state.probeInterval, selection.retryDelay, minimumProbeInterval), maximumProbeInterval)
 		go func() {
 			defer state.endFirstProbe()
-			probe := newRequest(route)
-			probe.isForCache = true
-			if err := c.callReplica(context.WithoutCancel(ctx), address, probeStallTimeout, probe, ignoreContent); err != nil {
+			if err := c.probeRoute(context.WithoutCancel(ctx), address, route); err != nil {
 				slog.Debug("the aggregator is not usable", "address", address, "route", route, "error", err)
 				return
 			}
@@ -73,6 +72,21 @@ func (c *Client) selectServers(ctx context.Context, selection *serverSelection, 
 			state.isUsable = true
 		}()
 	}
+}
+
+// probeRoute takes at most probeStallTimeout, and ignores the content of the response.
+func (c *Client) probeRoute(ctx context.Context, address string, route protocol.Route) error {
+	ctx, cancel := context.WithTimeout(ctx, probeStallTimeout)
+	defer cancel()
+	probe := newRequest(route)
+	probe.isForCache, probe.untrustedTimeout = true, probeStallTimeout
+	body, err := c.sendRequest(ctx, address, probeStallTimeout, probe)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.Copy(io.Discard, io.LimitReader(body, maximumRefusalSize)) // This keeps the connection reusable.
+	return err
 }
 
 func ignoreContent([]byte) error { return nil }

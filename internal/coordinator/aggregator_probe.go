@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -11,8 +12,8 @@ import (
 
 const aggregatorProbeTimeout = 5 * time.Second
 
-// probeAggregator opens a new connection. Any response, also a refusal, shows that an aggregator listens at address.
-func (c Config) probeAggregator(address string) error {
+// probeAggregator opens a new connection. Any response, also a refusal, shows which aggregator listens at address.
+func (c Config) probeAggregator(name, address string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), aggregatorProbeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+protocol.RouteHealth.FormatPath(), http.NoBody)
@@ -24,5 +25,9 @@ func (c Config) probeAggregator(address string) error {
 	if err != nil {
 		return err
 	}
-	return response.Body.Close()
+	defer response.Body.Close()
+	if actual := response.TLS.PeerCertificates[0].Subject.CommonName; actual != name {
+		return fmt.Errorf("the certificate of %s answers there, expected that of %s", actual, name)
+	}
+	return nil
 }

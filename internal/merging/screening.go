@@ -1,10 +1,7 @@
 package merging
 
 import (
-	"bytes"
 	"context"
-	"encoding/gob"
-	"fmt"
 	"net/http"
 
 	"golang.org/x/sync/errgroup"
@@ -17,13 +14,10 @@ import (
 )
 
 const (
-	// RouteMeasure is served by an aggregator. It takes a MeasureRequest and returns a screening.Report in gob.
+	// RouteMeasure is served by an aggregator. It takes a MeasureRequest and returns the result of EncodeReport.
 	RouteMeasure protocol.Route = "POST /v1/merge/measurements"
-	// MaximumMeasureCount bounds both lists of a MeasureRequest. The references add a quarter to the reads of that many updates.
+	// MaximumMeasureCount bounds both lists of a MeasureRequest, so an index fits in a byte. The references add a quarter to the reads of that many updates.
 	MaximumMeasureCount = 256
-
-	// maximumMeasurementSize exceeds the gob of a measurement with the most sketches.
-	maximumMeasurementSize = 64 << 10
 )
 
 // MeasureRequest names the updates to measure, and those from which screening.SelectReferences selects.
@@ -75,22 +69,15 @@ func (w *Worker) MeasureUpdates(ctx context.Context, request MeasureRequest) (sc
 func (w *Worker) ServeMeasurements(writer http.ResponseWriter, request *http.Request) {
 	serveJSONRequest(writer, request, func(input MeasureRequest) ([]byte, error) {
 		report, err := w.MeasureUpdates(request.Context(), input)
-		var content bytes.Buffer
-		if err == nil {
-			err = gob.NewEncoder(&content).Encode(report)
-		}
-		return content.Bytes(), err
+		return EncodeReport(report, input.Sample), err
 	})
 }
 
 // RequestMeasurements is MeasureUpdates on the aggregator at address. It checks only the shape of the report.
-func RequestMeasurements(ctx context.Context, httpClient *http.Client, address string, request MeasureRequest) (report screening.Report, _ error) {
-	content, err := postJSONRequest(ctx, httpClient, address, RouteMeasure, request, maximumMeasurementSize*(1+len(request.Updates)))
-	if err == nil {
-		err = gob.NewDecoder(bytes.NewReader(content)).Decode(&report)
+func RequestMeasurements(ctx context.Context, httpClient *http.Client, address string, request MeasureRequest) (screening.Report, error) {
+	content, err := postJSONRequest(ctx, httpClient, address, RouteMeasure, request, getMaximumReportSize(request))
+	if err != nil {
+		return screening.Report{}, err
 	}
-	if err == nil && !report.HasShape(len(request.Candidates), len(request.Updates)) {
-		err = fmt.Errorf("the report does not fit %d candidates and %d updates", len(request.Candidates), len(request.Updates))
-	}
-	return report, err
+	return DecodeReport(content, request)
 }

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/placement"
@@ -22,11 +24,15 @@ import (
 
 const (
 	// RouteSlice is served by a store. It takes a sliceRequest. For each update it returns a uint32 size and a codec payload or the
-	// JSON array of the entry counts. The size is 0 for an update that the store cannot read.
+	// JSON array of the entry counts. The size is 0 for an update that the store cannot read, or that follows maximumResponseSize.
 	RouteSlice protocol.Route = "POST /v1/merge/slices"
 
 	// readSize bounds the memory of the slices of one request, unless one alone exceeds it. Each also has decoding tables of tableSize.
 	readSize, tableSize = 2 << 20, 80 << 10
+	// A response takes no further slice from maximumResponseSize on, and a peer gets peerResponseLimit responses at a time.
+	maximumResponseSize, peerResponseLimit = 2 * readSize, windowSize / readSize
+	// maximumSliceCount is the most updates that planReads puts into one request.
+	maximumSliceCount = readSize / tableSize
 	// readTimeout ends a read that no store answers.
 	readTimeout = time.Minute
 	// namedStoresTimeout is how long a read asks only the stores that its payloads name, unless they all fail sooner.
@@ -44,24 +50,34 @@ type sliceRequest struct {
 
 // ServeSlice serves RouteSlice. The caller admits only coordinators and aggregators.
 func (w *Worker) ServeSlice(writer http.ResponseWriter, request *http.Request) {
-	serveJSONRequest(writer, request, w.readLocalSlices)
+	var peerName string
+	if request.TLS != nil && len(request.TLS.PeerCertificates) > 0 {
+		peerName = request.TLS.PeerCertificates[0].Subject.CommonName
+	}
+	stored, _ := w.responseSlots.LoadOrStore(peerName, semaphore.NewWeighted(peerResponseLimit))
+	if slots := stored.(*semaphore.Weighted); slots.Acquire(request.Context(), 1) == nil {
+		defer slots.Release(1)
+		serveJSONRequest(writer, request, w.readLocalSlices)
+	}
 }
 
 // readLocalSlices fails unless it can read at least one of the updates.
 func (w *Worker) readLocalSlices(request sliceRequest) (output []byte, _ error) {
-	partitioning, err := w.GetPartitioning(request.Assignment)
-	if err != nil {
-		return nil, err
+	if len(request.Updates) > maximumSliceCount {
+		return nil, fmt.Errorf("the request names %d updates, expected at most %d", len(request.Updates), maximumSliceCount)
 	}
 	if w.OpenPayload == nil {
 		return nil, errors.New("this process has no store")
 	}
 	var failures []error
 	for index, name := range request.Updates {
-		start := len(output) + 4
-		extended, err := w.appendSlice(append(output, 0, 0, 0, 0), partitioning, request, name)
+		if output = append(output, 0, 0, 0, 0); len(output) >= maximumResponseSize {
+			continue
+		}
+		start := len(output)
+		extended, err := w.appendSlice(output, request, name)
 		if err != nil {
-			output, failures = append(output, 0, 0, 0, 0), append(failures, err)
+			failures = append(failures, err)
 			continue
 		}
 		binary.LittleEndian.PutUint32(extended[start-4:], uint32(len(extended)-start))
@@ -75,7 +91,7 @@ func (w *Worker) readLocalSlices(request sliceRequest) (output []byte, _ error) 
 	return output, nil
 }
 
-func (w *Worker) appendSlice(output []byte, partitioning *codec.Partitioning, request sliceRequest, name digest.Digest) ([]byte, error) {
+func (w *Worker) appendSlice(output []byte, request sliceRequest, name digest.Digest) ([]byte, error) {
 	file, err := w.OpenPayload(name)
 	if err != nil {
 		return nil, err
@@ -86,7 +102,16 @@ func (w *Worker) appendSlice(output []byte, partitioning *codec.Partitioning, re
 		return nil, err
 	}
 	headerSize := min(int64(protocol.UpdateOverhead), size)
-	update, err := codec.OpenUpdateFile(partitioning, io.NewSectionReader(file, headerSize, size-headerSize))
+	payload := io.NewSectionReader(file, headerSize, size-headerSize)
+	// Only the count of a stored update may cost the memory of a partitioning.
+	if err := codec.CheckUpdateHeader(payload, request.ParameterCount); err != nil {
+		return nil, err
+	}
+	partitioning, err := w.GetPartitioning(request.Assignment)
+	if err != nil {
+		return nil, err
+	}
+	update, err := codec.OpenUpdateFile(partitioning, payload)
 	if err != nil {
 		return nil, err
 	}

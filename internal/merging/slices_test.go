@@ -1,14 +1,22 @@
 package merging
 
 import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,6 +24,7 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/shard"
 )
 
 func TestPayloadsOfTheSameStoresShareRequestsOfBoundedSize(t *testing.T) {
@@ -68,4 +77,73 @@ func TestOneReadCombinesStoresThatEachLackAPayload(t *testing.T) {
 		require.EqualValues(t, index+1, sums[0])
 	}
 	require.LessOrEqual(t, requestCount.Load(), int64(4), "expected two passes over at most two stores")
+}
+
+// storeLargeUpdate returns a store whose only payload has about 0.6 MB, and a request for all of that.
+func storeLargeUpdate(t testing.TB) (*Worker, sliceRequest) {
+	partitioning, err := codec.NewPartitioning(1 << 20)
+	require.NoError(t, err)
+	var entries codec.Entries
+	for random, index := rand.New(rand.NewPCG(1, 0)), uint32(0); index < 1<<20; index += 2 {
+		entries.Indices, entries.Levels = append(entries.Indices, index), append(entries.Levels, 1+random.Int32N(200))
+	}
+	payload, err := codec.EncodeUpdate(partitioning, entries)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "payload")
+	require.NoError(t, os.WriteFile(path, slices.Concat(make([]byte, protocol.UpdateOverhead), payload), 0o600))
+	request := sliceRequest{Assignment: shard.Assignment{ParameterCount: 1 << 20}, Updates: make([]digest.Digest, 1)}
+	for partition := range partitioning.GetPartitionCount() {
+		request.Partitions = append(request.Partitions, partition)
+	}
+	return &Worker{OpenPayload: func(digest.Digest) (*os.File, error) { return os.Open(path) }}, request
+}
+
+func TestResponseSizeDoesNotGrowWithTheRequest(t *testing.T) {
+	store, request := storeLargeUpdate(t)
+	single, err := store.readLocalSlices(request)
+	require.NoError(t, err)
+	require.Greater(t, maximumSliceCount*len(single), 2*maximumResponseSize)
+	for _, count := range []int{maximumSliceCount, 1500} {
+		request.Updates = make([]digest.Digest, count)
+		response, err := store.readLocalSlices(request)
+		require.Equal(t, count > maximumSliceCount, err != nil, err)
+		require.LessOrEqual(t, len(response), maximumResponseSize+len(single)+4*count)
+	}
+
+	partitioning, err := store.GetPartitioning(request.Assignment)
+	require.NoError(t, err)
+	updates, err := store.ReadSlices(t.Context(), partitioning, request.Partitions, placement.Directory{}, make([]placement.Payload, maximumSliceCount))
+	require.NoError(t, err)
+	require.NotContains(t, updates, (*codec.Update)(nil), "the reader requests the omitted slices again")
+}
+
+func TestOnePeerGetsABoundedNumberOfResponsesAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var openCount atomic.Int64
+		store := &Worker{OpenPayload: func(digest.Digest) (*os.File, error) {
+			openCount.Add(1)
+			<-t.Context().Done()
+			return nil, os.ErrNotExist
+		}}
+		for _, name := range append(slices.Repeat([]string{"aggregator-1"}, 100), "aggregator-2") {
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(fmt.Sprintf(`{"updates": [%q]}`, digest.Digest{1})))
+			request.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{Subject: pkix.Name{CommonName: name}}}}
+			go store.ServeSlice(httptest.NewRecorder(), request)
+		}
+		synctest.Wait()
+		require.EqualValues(t, peerResponseLimit+1, openCount.Load())
+	})
+}
+
+func FuzzSliceRequest(f *testing.F) {
+	store, request := storeLargeUpdate(f)
+	request.Partitions = []int{1, 2}
+	seed, err := json.Marshal(request)
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, content []byte) {
+		recorder := httptest.NewRecorder()
+		store.ServeSlice(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", bytes.NewReader(content)))
+		require.Less(t, recorder.Body.Len(), 2*maximumResponseSize)
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"sync"
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/codec"
@@ -34,6 +35,9 @@ type Worker struct {
 
 	// Hedger orders the stores of each read.
 	Hedger wait.Hedger
+
+	// responseSlots holds a semaphore for the name of each certificate that has requested slices.
+	responseSlots sync.Map
 }
 
 // GetPartitioning validates assignment.

@@ -100,7 +100,7 @@ func listIntegers(count int) []int {
 }
 
 // rotateList returns a copy of list that starts at the index start, modulo its length.
-func rotateList(list []string, start int) []string {
+func rotateList(list []worker, start int) []worker {
 	start %= max(1, len(list))
 	return slices.Concat(list[start:], list[:start])
 }

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/json"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -43,7 +45,6 @@ type testCluster struct {
 	merger           *Merger
 	address          string
 	client           *http.Client
-	certificate      *x509.Certificate
 	coordinators     []string
 	payloadDirectory string
 	stores           []*testServer
@@ -56,6 +57,11 @@ func getAddress(server *httptest.Server) string {
 	return strings.TrimPrefix(server.URL, "https://")
 }
 
+// createCertificate returns one for the loopback address.
+func createCertificate(name string) *x509.Certificate {
+	return &x509.Certificate{Subject: pkix.Name{CommonName: name}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+}
+
 func newTestCluster(t *testing.T) *testCluster {
 	t.Helper()
 	partitioning, err := codec.NewPartitioning(testParameterCount)
@@ -63,12 +69,12 @@ func newTestCluster(t *testing.T) *testCluster {
 	cluster := &testCluster{t: t, partitioning: partitioning, payloadDirectory: t.TempDir()}
 	listener := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var message shard.Heartbeat
-		if json.NewDecoder(request.Body).Decode(&message) == nil && cluster.pool.RecordHeartbeat(message, cluster.certificate) == nil {
+		if json.NewDecoder(request.Body).Decode(&message) == nil && cluster.pool.RecordHeartbeat(message, createCertificate(message.Address)) == nil {
 			_ = json.NewEncoder(writer).Encode(shard.HeartbeatReply{Coordinators: cluster.coordinators})
 		}
 	}))
 	t.Cleanup(listener.Close)
-	cluster.address, cluster.client, cluster.certificate = getAddress(listener), listener.Client(), listener.Certificate()
+	cluster.address, cluster.client = getAddress(listener), listener.Client()
 	cluster.client.Transport.(*http.Transport).MaxIdleConnsPerHost = 256
 	for index, name := range []string{"store-1", "store-2"} {
 		worker := &merging.Worker{OpenPayload: func(name digest.Digest) (*os.File, error) { return os.Open(cluster.getPath(name)) }}
@@ -180,12 +186,19 @@ func (c *testCluster) startAggregators(count int) []*testServer {
 func (c *testCluster) restartAggregator(worker *testServer) {
 	worker.stopHeartbeats()
 	worker.listener.CloseClientConnections()
+	previousInstance := c.getInstance(worker)
 	server := aggregator.NewServer(aggregator.ServerConfig{
 		Address: worker.address, Coordinators: []string{c.address}, Client: c.client, PeerClient: c.client, HasLease: func() bool { return true }, Logger: slog.New(slog.DiscardHandler),
 	})
 	worker.aggregator.Store(server)
 	worker.stopHeartbeats = runServer(c.t, server)
-	waitUntil(c.t, func() bool { return slices.Contains(c.pool.registry.listWorkers(waitTimeout), worker.address) })
+	waitUntil(c.t, func() bool { return c.getInstance(worker) != previousInstance })
+}
+
+func (c *testCluster) getInstance(worker *testServer) string {
+	c.pool.registry.mutex.Lock()
+	defer c.pool.registry.mutex.Unlock()
+	return c.pool.registry.records[worker.address].heartbeat.Instance
 }
 
 func runServer(t *testing.T, server *aggregator.Server) (stop func()) {

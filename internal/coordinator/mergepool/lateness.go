@@ -17,6 +17,8 @@ const (
 	replacementFactor = 4
 	// The sessions of one of regionCount regions can be outliers. More are late only in an overload, to which duplicates would add.
 	regionCount = 3
+	// While no session has finished, one may run for this multiple of the stall timeout after the close.
+	completionFactor = 6
 )
 
 // timeouts decide when other processes also merge a session's partitions. The session keeps running, and the first result
@@ -66,9 +68,9 @@ func (s *session) isLate(now time.Time, share float64) bool {
 		return false
 	}
 	var silences, endedSilences, lags []time.Duration
-	replacedCount := 0
+	replacedCount, completionTimeout := 0, completionFactor*timeouts.stall
 	for _, other := range s.merge.sessions {
-		if other.address == s.address || other.address == localAddress || other.err != nil {
+		if other.name == s.name || other.address == localAddress || other.err != nil {
 			continue
 		}
 		if endedSilences = append(endedSilences, other.longestSilence); !other.isReplaced {
@@ -76,9 +78,16 @@ func (s *session) isLate(now time.Time, share float64) bool {
 		} else {
 			replacedCount++
 		}
+		if !other.isRunning() {
+			completionTimeout = min(completionTimeout, timeouts.stall+outlierFactor*other.measureLag(now))
+		}
 		if other.startTime.Equal(s.startTime) {
 			lags = append(lags, max(other.longestLag, other.measureLag(now))) // The first to catch up must not make the rest outliers.
 		}
+	}
+	// No progress extends this timeout, because a session chooses its own pace.
+	if s.merge.isClosed() && exceedsTimeout(min(lag, now.Sub(s.merge.closeTime)), completionTimeout) {
+		return true
 	}
 	isOutlier := exceedsTimeout(silence, timeouts.silence+outlierFactor*getLowerMedian(silences)) || exceedsTimeout(lag, timeouts.lag+outlierFactor*getLowerMedian(lags))
 	return isOutlier && replacedCount*regionCount < max(1, len(s.merge.ranges)) ||

@@ -5,11 +5,16 @@ import (
 	"testing"
 	"time"
 
+	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/shard"
 
 	"github.com/stretchr/testify/require"
 )
+
+func createWorker(index int) worker {
+	return worker{name: strconv.Itoa(index), address: strconv.Itoa(index)}
+}
 
 func TestOnlyAnOutlierOrAStalledSessionIsLate(t *testing.T) {
 	// Each duration is the time since the last frame, the last progress, and the save of the oldest update that is not merged.
@@ -37,7 +42,7 @@ func TestOnlyAnOutlierOrAStalledSessionIsLate(t *testing.T) {
 		for index, ages := range append([]ages{testCase.subject}, testCase.others...) {
 			m.saveTimes = append(m.saveTimes, now.Add(-ages.save))
 			m.sessions = append(m.sessions, &session{
-				merge: m, address: strconv.Itoa(index), startTime: now.Add(-time.Hour), mergedCount: index, frameTime: now.Add(-ages.frame), progressTime: now.Add(-ages.progress),
+				merge: m, worker: createWorker(index), startTime: now.Add(-time.Hour), mergedCount: index, frameTime: now.Add(-ages.frame), progressTime: now.Add(-ages.progress),
 			})
 		}
 		require.Equal(t, testCase.isLate, m.sessions[0].isLate(now, 1), name)
@@ -48,7 +53,7 @@ func TestSessionsThatHaveCaughtUpDoNotMakeTheRestOutliers(t *testing.T) {
 	start := time.Now().Add(-2 * time.Second)
 	m := &merge{pool: NewPool(PoolConfig{}), payloads: make([]placement.Payload, 1), saveTimes: []time.Time{start}}
 	for index, mergedCount := range []int64{0, 1, 1} {
-		m.sessions = append(m.sessions, &session{merge: m, address: strconv.Itoa(index), startTime: start, frameTime: time.Now()})
+		m.sessions = append(m.sessions, &session{merge: m, worker: createWorker(index), startTime: start, frameTime: time.Now()})
 		_, err := m.sessions[index].recordFrame(shard.Frame{Partition: shard.FrameProgress, Count: mergedCount}, nil)
 		require.NoError(t, err)
 	}
@@ -60,7 +65,7 @@ func TestOnlyAThirdOfTheSessionsAreReplacedAsOutliers(t *testing.T) {
 	now := time.Now()
 	m := &merge{pool: NewPool(PoolConfig{}), ranges: make([][]int, 3)}
 	for index := range 3 {
-		m.sessions = append(m.sessions, &session{merge: m, address: strconv.Itoa(index), frameTime: now})
+		m.sessions = append(m.sessions, &session{merge: m, worker: createWorker(index), frameTime: now})
 	}
 	m.sessions[0].frameTime = now.Add(-2 * time.Second)
 	require.True(t, m.sessions[0].isLate(now, 1))
@@ -82,9 +87,39 @@ func TestBackoffDoublesAndOnePunctualMergeDoesNotResetIt(t *testing.T) {
 
 func TestOvertakenAggregatorStaysSlowWithoutHeartbeats(t *testing.T) {
 	pool := NewPool(PoolConfig{})
-	pool.registry.recordHeartbeat(shard.Heartbeat{Address: "aggregator:1"})
-	pool.registry.recordSpeed("aggregator:1", true, true)
+	_, err := pool.registry.recordHeartbeat("aggregator-1", shard.Heartbeat{Address: "aggregator:1"}, time.Second)
+	require.NoError(t, err)
+	pool.registry.recordSpeed("aggregator-1", true, true)
 	require.Equal(t, []string{"aggregator:1"}, pool.ListSlowAddresses())
 	pool.timeouts.liveness = -time.Second
 	require.Equal(t, []string{"aggregator:1"}, pool.ListSlowAddresses())
+}
+
+// Each sends the sums of one partition just within the stall timeout.
+func TestSessionsThatTrickleTogetherAreLate(t *testing.T) {
+	for _, test := range []struct {
+		hasFinishedPeer bool
+		elapsed         time.Duration
+		isLate          bool
+	}{{true, 9 * time.Second, false}, {true, 13 * time.Second, true}, {false, 50 * time.Second, false}, {false, 61 * time.Second, true}} {
+		now := time.Now()
+		m := &merge{pool: NewPool(PoolConfig{}), ranges: make([][]int, 3), closeTime: now.Add(-test.elapsed)}
+		for index := range 3 {
+			m.sessions = append(m.sessions, &session{merge: m, worker: createWorker(index), startTime: m.closeTime, frameTime: now, progressTime: now})
+		}
+		if m.sessions[1].isReplaced = true; test.hasFinishedPeer {
+			m.sessions[2].endTime = m.closeTime.Add(time.Second)
+		}
+		require.Equal(t, test.isLate, m.sessions[0].isLate(now, 1), "%+v", test)
+	}
+}
+
+func TestFloodOfProgressFramesIsMalformed(t *testing.T) {
+	s := &session{merge: &merge{}, startTime: time.Now()}
+	var err error
+	for count := 0; err == nil; count++ {
+		require.Less(t, count, 10_000)
+		_, err = s.recordFrame(shard.Frame{Partition: shard.FrameProgress}, nil)
+	}
+	require.ErrorIs(t, err, codec.ErrMalformed)
 }

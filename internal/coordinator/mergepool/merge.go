@@ -66,18 +66,18 @@ func (p *Pool) startMerge(ctx context.Context, job Job, partitioning *codec.Part
 		isAdded: map[digest.Digest]bool{}, isMissing: slices.Repeat([]bool{true}, partitionCount), results: make([][]partitionResult, partitionCount),
 	}
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())
-	addresses := p.registry.listWorkers(p.timeouts.liveness)
-	if len(addresses) == 0 {
-		addresses = []string{localAddress}
+	workers := p.registry.listWorkers(p.timeouts.liveness)
+	if len(workers) == 0 {
+		workers = []worker{{}}
 	}
-	m.loads = m.sampleLoads(ctx, job, len(addresses))
-	m.ranges = splitPartitions(listIntegers(partitionCount), m.loads, len(addresses))
+	m.loads = m.sampleLoads(ctx, job, len(workers))
+	m.ranges = splitPartitions(listIntegers(partitionCount), m.loads, len(workers))
 	m.addPayloads(job)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
 	for index, partitions := range m.ranges {
-		m.startSession(&session{address: addresses[index], partitions: partitions, startTime: now})
+		m.startSession(&session{worker: workers[index], partitions: partitions, startTime: now})
 	}
 	go func() {
 		for wait.SleepForDuration(m.ctx, latenessCheckInterval) {
@@ -119,7 +119,7 @@ func (m *merge) startSession(s *session) {
 		case err == nil:
 			monitoring.ObservePhase("aggregator_sums", m.closeTime)
 		case errors.Is(err, codec.ErrMalformed) && s.address != localAddress:
-			m.pool.excludeAggregator(s.address, fmt.Sprintf("it returned malformed sums for %s (%v)", m.jobID, err))
+			m.pool.excludeAggregator(s.worker, fmt.Sprintf("it returned malformed sums for %s (%v)", m.jobID, err))
 		case errors.Is(err, codec.ErrMalformed) && !s.isFinal: // A store has sent a wrong slice.
 			m.endPass()
 		case s.address == localAddress:
@@ -156,30 +156,30 @@ func (m *merge) replaceLateSessions() {
 // reassignPartitions divides the missing partitions of sessions among the aggregators that have not had them, or else gives
 // them to this process. It requires the mutex.
 func (m *merge) reassignPartitions(sessions []*session, now time.Time) {
-	addresses := m.pool.registry.listWorkers(m.pool.timeouts.liveness)
+	workers := m.pool.registry.listWorkers(m.pool.timeouts.liveness)
 	for _, s := range m.sessions {
 		// The machines of a lost region become late one after the other. Later, the heartbeats show whether one has recovered.
 		if s.isLate(now, 0.5) && (s.isRunning() || now.Sub(s.endTime) < m.pool.timeouts.liveness) {
-			addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == s.address })
+			workers = slices.DeleteFunc(workers, func(other worker) bool { return other.name == s.name })
 		}
 	}
 	// Every session reads from every update, so each aggregator gets about one.
-	shareCount := max(1, len(addresses)/len(sessions))
+	shareCount := max(1, len(workers)/len(sessions))
 	for index, s := range sessions {
 		partitions := slices.DeleteFunc(slices.Clone(s.partitions), func(partition int) bool { return !m.isMissing[partition] })
-		predecessors := append(slices.Clone(s.predecessors), s.address)
-		candidates := slices.DeleteFunc(rotateList(addresses, index*shareCount), func(address string) bool { return slices.Contains(predecessors, address) })
+		predecessors := append(slices.Clone(s.predecessors), s.name)
+		candidates := slices.DeleteFunc(rotateList(workers, index*shareCount), func(other worker) bool { return slices.Contains(predecessors, other.name) })
 		if len(candidates) == 0 && s.address == localAddress {
 			continue
 		} else if len(candidates) == 0 {
-			candidates = []string{localAddress}
+			candidates = []worker{{}}
 		}
 		s.isReplaced = true
-		m.pool.registry.requestProbe(s.address)
+		m.pool.registry.requestProbe(s.name)
 		m.pool.config.Logger.Warn("partitions reassigned", "job", m.jobID, "from", cmp.Or(s.address, m.pool.config.SelfAddress), "lag_seconds", s.measureLag(now).Seconds(),
 			"silence_seconds", now.Sub(s.frameTime).Seconds(), "error", s.err)
 		for share, part := range splitPartitions(partitions, m.loads, min(shareCount, len(candidates))) {
-			m.startSession(&session{address: candidates[share], partitions: part, predecessors: predecessors, startTime: now})
+			m.startSession(&session{worker: candidates[share], partitions: part, predecessors: predecessors, startTime: now})
 		}
 	}
 }
@@ -226,7 +226,7 @@ func (m *merge) finishPass() error {
 	for _, s := range m.sessions {
 		isLate := s.isLate(now, 1)
 		if m.ctx.Err() == nil && s.address != localAddress && len(s.predecessors) == 0 {
-			m.pool.recordSpeed(s.address, isLate && s.isReplaced, s.isReplaced && s.isRunning() && s.isLate(now, overtakenShare))
+			m.pool.recordSpeed(s.worker, isLate && s.isReplaced, s.isReplaced && s.isRunning() && s.isLate(now, overtakenShare))
 		}
 		if s.isReplaced || isLate || slices.Contains(m.isMissing, true) {
 			s.cancel()
@@ -293,17 +293,17 @@ func (m *merge) startNextPass() (isFinal bool) {
 		return false
 	}
 	m.isMissing = slices.Repeat([]bool{true}, len(m.results))
-	m.startSession(&session{address: localAddress, partitions: listIntegers(len(m.results)), startTime: time.Now(), isFinal: true})
+	m.startSession(&session{partitions: listIntegers(len(m.results)), startTime: time.Now(), isFinal: true})
 	return true
 }
 
 func (m *merge) excludeWrongAggregators() {
-	isWrong := map[string]bool{localAddress: true}
+	isWrong := map[worker]bool{{}: true}
 	for partition, results := range m.results {
 		for _, result := range results {
-			if address := result.session.address; result.Checksum != m.getLastResult(partition).Checksum && !isWrong[address] {
-				isWrong[address] = true
-				m.pool.excludeAggregator(address, "it returned wrong sums for "+m.jobID)
+			if sender := result.session.worker; result.Checksum != m.getLastResult(partition).Checksum && !isWrong[sender] {
+				isWrong[sender] = true
+				m.pool.excludeAggregator(sender, "it returned wrong sums for "+m.jobID)
 			}
 		}
 	}

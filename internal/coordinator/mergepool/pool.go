@@ -56,8 +56,8 @@ type PoolConfig struct {
 	ReadPayload func(context.Context, digest.Digest) ([]byte, error)
 	// IsLeader ends the sessions of a former leader.
 	IsLeader func() bool
-	// ProbeAggregator returns nil if the aggregator at address answers. Without it, a heartbeat suffices for health.
-	ProbeAggregator func(address string) error
+	// ProbeAggregator returns nil if the certificate with the given name answers at address. Without it, a heartbeat suffices for health.
+	ProbeAggregator func(name, address string) error
 	Logger          *slog.Logger
 }
 
@@ -95,8 +95,13 @@ func (p *Pool) RecordHeartbeat(message shard.Heartbeat, certificate *x509.Certif
 	if err == nil {
 		err = certificate.VerifyHostname(host) // Coordinators and members connect to the address.
 	}
-	if err == nil && p.registry.recordHeartbeat(message) {
-		go func() { p.registry.recordProbe(message, p.config.ProbeAggregator(message.Address)) }()
+	if err != nil {
+		return err
+	}
+	name := certificate.Subject.CommonName
+	isProbeDue, err := p.registry.recordHeartbeat(name, message, p.timeouts.liveness)
+	if isProbeDue {
+		go func() { p.registry.recordProbe(name, message, p.config.ProbeAggregator(name, message.Address)) }()
 	}
 	return err
 }
@@ -112,9 +117,12 @@ func (p *Pool) ListAggregators() []protocol.AggregatorStatus {
 }
 
 // ListSlowAddresses returns the aggregators that get no partitions, because they were late.
-func (p *Pool) ListSlowAddresses() []string {
+func (p *Pool) ListSlowAddresses() (addresses []string) {
 	_, slow := p.registry.divideWorkers(p.timeouts.liveness)
-	return slow
+	for _, late := range slow {
+		addresses = append(addresses, late.address)
+	}
+	return addresses
 }
 
 // PrefetchJob starts to merge the updates that job lists so far, so that MergeJob has little left to do.
@@ -182,13 +190,13 @@ func (p *Pool) readVerifiedUpdates(ctx context.Context, partitioning *codec.Part
 	return updates, nil
 }
 
-func (p *Pool) excludeAggregator(address, reason string) {
-	p.config.Logger.Error("aggregator excluded", "aggregator", address, "reason", reason)
-	p.registry.excludeAggregator(address, reason)
+func (p *Pool) excludeAggregator(excluded worker, reason string) {
+	p.config.Logger.Error("aggregator excluded", "aggregator", excluded.address, "name", excluded.name, "reason", reason)
+	p.registry.excludeAggregator(excluded.name, reason)
 }
 
-func (p *Pool) recordSpeed(address string, isLate, isOvertaken bool) {
-	if period := p.registry.recordSpeed(address, isLate, isOvertaken); period > 0 {
-		p.config.Logger.Warn("an aggregator is late, and gets no partitions for a while", "aggregator", address, "seconds", period.Seconds())
+func (p *Pool) recordSpeed(measured worker, isLate, isOvertaken bool) {
+	if period := p.registry.recordSpeed(measured.name, isLate, isOvertaken); period > 0 {
+		p.config.Logger.Warn("an aggregator is late, and gets no partitions for a while", "aggregator", measured.address, "seconds", period.Seconds())
 	}
 }

@@ -187,7 +187,7 @@ func TestMergeSurvivesAFaultyStore(t *testing.T) {
 	}
 }
 
-func TestExclusionLastsUntilRestart(t *testing.T) {
+func TestExclusionOutlastsARestart(t *testing.T) {
 	cluster := newTestCluster(t)
 	worker := cluster.startAggregators(2)[0]
 	worker.interceptRequests(dropSums)
@@ -195,7 +195,7 @@ func TestExclusionLastsUntilRestart(t *testing.T) {
 	worker.interceptRequests(passRequest)
 	require.NotContains(t, cluster.mergeAndCheck(cluster.createJob("b", 3)).EntryCounts, worker.address)
 	cluster.restartAggregator(worker)
-	require.Contains(t, cluster.mergeAndCheck(cluster.createJob("c", 3)).EntryCounts, worker.address)
+	require.NotContains(t, cluster.mergeAndCheck(cluster.createJob("c", 3)).EntryCounts, worker.address)
 }
 
 func TestMergeReassignsThePartitionsOfUnresponsiveAggregators(t *testing.T) {

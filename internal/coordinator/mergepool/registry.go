@@ -15,7 +15,7 @@ import (
 const (
 	// retentionPeriod is how long a silent aggregator is remembered.
 	retentionPeriod = 10 * time.Minute
-	// exclusionPeriod is how long an aggregator that returned wrong sums receives no partitions, unless it restarts.
+	// exclusionPeriod is how long an aggregator that returned wrong sums receives no partitions.
 	exclusionPeriod = time.Hour
 	// An aggregator gets no partitions for initialBackoff once its replacements have overtaken it, or it fails a second merge.
 	// Each further late merge doubles that time, up to maximumLateCount, and each punctual one halves it.
@@ -23,9 +23,13 @@ const (
 	maximumLateCount = 6
 )
 
+// worker is an aggregator, or this process if it is zero. Only name, that of its certificate, identifies it.
+type worker struct{ name, address string }
+
 // registry tracks the aggregators that send heartbeats to this coordinator.
 type registry struct {
-	mutex   sync.Mutex
+	mutex sync.Mutex
+	// records are by name, so neither another address nor a restart makes an aggregator another one.
 	records map[string]aggregatorRecord
 	// hasProbes is false if a heartbeat suffices for health.
 	hasProbes bool
@@ -41,12 +45,14 @@ type aggregatorRecord struct {
 	// connectionProblem says why this coordinator cannot reach an aggregator whose heartbeats arrive.
 	connectionProblem     string
 	needsProbe, isProbing bool
+	// ownsAddress is true once the aggregator's own certificate has answered at the address of heartbeat.
+	ownsAddress bool
 }
 
 // getProblem returns why the aggregator is unusable, or "".
 func (r aggregatorRecord) getProblem(timeout time.Duration) string {
 	if time.Now().Before(r.excludedUntil) {
-		return "excluded: " + r.exclusionReason + "; check the machine, then restart the aggregator"
+		return fmt.Sprintf("excluded for another %s, or until this coordinator restarts: %s; check the machine", time.Until(r.excludedUntil).Round(time.Second), r.exclusionReason)
 	}
 	if silence := time.Since(r.lastHeartbeat); silence > timeout {
 		return fmt.Sprintf("no heartbeat for %s", silence.Round(time.Second))
@@ -54,58 +60,63 @@ func (r aggregatorRecord) getProblem(timeout time.Duration) string {
 	return r.connectionProblem
 }
 
-// recordHeartbeat reports whether the caller must probe the aggregator and call recordProbe.
-func (r *registry) recordHeartbeat(message shard.Heartbeat) (isProbeDue bool) {
+// recordHeartbeat reports whether the caller must probe the aggregator and call recordProbe. An aggregator has one address,
+// which changes only after a silence of timeout.
+func (r *registry) recordHeartbeat(name string, message shard.Heartbeat, timeout time.Duration) (isProbeDue bool, _ error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	record := r.records[message.Address]
-	if record.heartbeat.Instance != message.Instance {
-		if record = (aggregatorRecord{needsProbe: true}); r.hasProbes {
-			record.connectionProblem = "no connection to its address has succeeded yet"
-		}
+	record := r.records[name]
+	hasMoved := record.heartbeat.Address != message.Address
+	if hasMoved && time.Since(record.lastHeartbeat) <= timeout {
+		return false, fmt.Errorf("%s already runs at %.300s; stop that process, or give this one its own certificate", name, record.heartbeat.Address)
+	}
+	if hasMoved {
+		record.ownsAddress = !r.hasProbes
+	}
+	if (hasMoved || record.heartbeat.Instance != message.Instance) && r.hasProbes {
+		record.needsProbe, record.connectionProblem = true, "no connection to its address has succeeded yet"
 	}
 	isProbeDue = r.hasProbes && record.needsProbe && !record.isProbing
 	record.heartbeat, record.lastHeartbeat, record.isProbing = message, time.Now(), record.isProbing || isProbeDue
-	r.records[message.Address] = record
-	return isProbeDue
+	r.records[name] = record
+	return isProbeDue, nil
 }
 
-func (r *registry) recordProbe(message shard.Heartbeat, err error) {
+func (r *registry) recordProbe(name string, message shard.Heartbeat, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	record := r.records[message.Address]
-	if record.heartbeat.Instance != message.Instance {
-		return
+	record := r.records[name]
+	if record.isProbing = false; record.heartbeat.Instance == message.Instance && record.heartbeat.Address == message.Address {
+		if record.needsProbe, record.ownsAddress, record.connectionProblem = err != nil, record.ownsAddress || err == nil, ""; err != nil {
+			record.connectionProblem = fmt.Sprintf("its heartbeats arrive, but its address is unreachable; check the address and the firewall: %v", err)
+		}
 	}
-	if record.needsProbe, record.isProbing, record.connectionProblem = err != nil, false, ""; err != nil {
-		record.connectionProblem = fmt.Sprintf("its heartbeats arrive, but its address is unreachable; check the address and the firewall: %v", err)
-	}
-	r.records[message.Address] = record
+	r.records[name] = record
 }
 
-// requestProbe makes the next heartbeat from address start a probe. The aggregator stays in use until that fails.
-func (r *registry) requestProbe(address string) {
+// requestProbe makes the next heartbeat from name start a probe. The aggregator stays in use until that fails.
+func (r *registry) requestProbe(name string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if record, found := r.records[address]; found {
+	if record, found := r.records[name]; found {
 		record.needsProbe = true
-		r.records[address] = record
+		r.records[name] = record
 	}
 }
 
-func (r *registry) excludeAggregator(address, reason string) {
+func (r *registry) excludeAggregator(name, reason string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	record := r.records[address]
+	record := r.records[name]
 	record.excludedUntil, record.exclusionReason = time.Now().Add(exclusionPeriod), reason
-	r.records[address] = record
+	r.records[name] = record
 }
 
 // recordSpeed takes the outcome of one merge, and returns the time for which the aggregator gets no partitions.
-func (r *registry) recordSpeed(address string, isLate, isOvertaken bool) (backoff time.Duration) {
+func (r *registry) recordSpeed(name string, isLate, isOvertaken bool) (backoff time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	record := r.records[address]
+	record := r.records[name]
 	if isOvertaken {
 		record.lateCount = max(record.lateCount, 1)
 	}
@@ -115,7 +126,7 @@ func (r *registry) recordSpeed(address string, isLate, isOvertaken bool) (backof
 		backoff = initialBackoff << (record.lateCount - 2)
 	}
 	record.backoffEnd = time.Now().Add(backoff)
-	r.records[address] = record
+	r.records[name] = record
 	return backoff
 }
 
@@ -124,32 +135,41 @@ func (r *registry) listHealth(timeout time.Duration) []protocol.AggregatorStatus
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	maps.DeleteFunc(r.records, func(_ string, record aggregatorRecord) bool {
-		return time.Since(record.lastHeartbeat) > retentionPeriod
+		return time.Since(record.lastHeartbeat) > retentionPeriod && time.Now().After(record.excludedUntil)
 	})
 	list := make([]protocol.AggregatorStatus, 0, len(r.records))
-	for address, record := range r.records {
+	for _, record := range r.records {
 		problem := record.getProblem(timeout)
 		list = append(list, protocol.AggregatorStatus{
-			Address: address, Healthy: problem == "", Problem: problem, SilenceSeconds: time.Since(record.lastHeartbeat).Seconds(),
+			Address: record.heartbeat.Address, Healthy: problem == "", Problem: problem, SilenceSeconds: time.Since(record.lastHeartbeat).Seconds(),
 		})
 	}
 	slices.SortFunc(list, func(left, right protocol.AggregatorStatus) int { return cmp.Compare(left.Address, right.Address) })
 	return list
 }
 
-// listWorkers returns the addresses of the aggregators that may get work, in ascending order.
-func (r *registry) listWorkers(timeout time.Duration) []string {
+// listWorkers returns the aggregators that may get work, by name.
+func (r *registry) listWorkers(timeout time.Duration) []worker {
 	workers, _ := r.divideWorkers(timeout)
 	return workers
 }
 
-func (r *registry) divideWorkers(timeout time.Duration) (punctual, slow []string) {
+func (r *registry) divideWorkers(timeout time.Duration) (punctual, slow []worker) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	addresses := slices.Sorted(maps.Keys(r.records))
-	isSlow := func(address string) bool { return time.Now().Before(r.records[address].backoffEnd) }
-	healthy := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return r.records[address].getProblem(timeout) != "" })
-	punctual, slow = slices.DeleteFunc(slices.Clone(healthy), isSlow), slices.DeleteFunc(addresses, func(address string) bool { return !isSlow(address) })
+	var healthy []worker
+	for _, name := range slices.Sorted(maps.Keys(r.records)) {
+		record := r.records[name]
+		current, isSlow := worker{name, record.heartbeat.Address}, time.Now().Before(record.backoffEnd)
+		if isSlow && record.ownsAddress {
+			slow = append(slow, current)
+		}
+		if record.getProblem(timeout) == "" {
+			if healthy = append(healthy, current); !isSlow {
+				punctual = append(punctual, current)
+			}
+		}
+	}
 	if len(healthy) > 2 && 2*len(punctual) < len(healthy) { // The cause is common, and the rest could not do the work of so many.
 		return healthy, nil
 	}
@@ -159,10 +179,10 @@ func (r *registry) divideWorkers(timeout time.Duration) (punctual, slow []string
 func (r *registry) listCaches(timeout time.Duration) (caches []Cache) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for address, record := range r.records {
+	for _, record := range r.records {
 		if message := record.heartbeat; message.LinkMbit > 0 && time.Since(record.lastHeartbeat) <= retentionPeriod {
 			caches = append(caches, Cache{
-				Address: address, LinkMbit: message.LinkMbit, KeyRevision: message.KeyRevision, HeartbeatTime: record.lastHeartbeat,
+				Address: message.Address, LinkMbit: message.LinkMbit, KeyRevision: message.KeyRevision, HeartbeatTime: record.lastHeartbeat,
 				IsHealthy: record.getProblem(timeout) == "",
 			})
 		}

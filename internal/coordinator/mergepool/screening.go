@@ -21,18 +21,18 @@ const measurementTimeoutFactor = 6
 // aggregators, so that one cannot get a member limited or cleared. This process measures a group for which two do not agree.
 func (p *Pool) MeasureUpdates(ctx context.Context, request merging.MeasureRequest) (screening.Report, error) {
 	request.Candidates = request.Candidates[:min(len(request.Candidates), merging.MaximumMeasureCount)]
-	addresses := p.registry.listWorkers(p.timeouts.liveness)
-	rand.Shuffle(len(addresses), func(left, right int) { addresses[left], addresses[right] = addresses[right], addresses[left] })
+	workers := p.registry.listWorkers(p.timeouts.liveness)
+	rand.Shuffle(len(workers), func(left, right int) { workers[left], workers[right] = workers[right], workers[left] })
 	groups := slices.Collect(slices.Chunk(request.Updates, merging.MaximumMeasureCount))
 	reports := make([]screening.Report, len(groups))
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(max(1, len(addresses)/2))
+	tasks.SetLimit(max(1, len(workers)/2))
 	for index, updates := range groups {
 		part := request
 		part.Updates = updates
 		tasks.Go(func() (err error) {
-			if len(addresses) >= 2 {
-				if reports[index], err = p.measureTwice(ctx, rotateList(addresses, 2*index), part); err == nil || ctx.Err() != nil {
+			if len(workers) >= 2 {
+				if reports[index], err = p.measureTwice(ctx, rotateList(workers, 2*index), part); err == nil || ctx.Err() != nil {
 					return err
 				}
 				p.config.Logger.Warn("the leader measures updates for the screening itself", "error", err)
@@ -51,13 +51,13 @@ func (p *Pool) MeasureUpdates(ctx context.Context, request merging.MeasureReques
 	return total, nil
 }
 
-// measureTwice asks the addresses at even and at odd indices for one report each.
-func (p *Pool) measureTwice(ctx context.Context, addresses []string, request merging.MeasureRequest) (screening.Report, error) {
+// measureTwice asks the workers at even and at odd indices for one report each.
+func (p *Pool) measureTwice(ctx context.Context, workers []worker, request merging.MeasureRequest) (screening.Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, measurementTimeoutFactor*p.timeouts.stall)
 	defer cancel()
 	var halves [2][]string
-	for index, address := range addresses {
-		halves[index%2] = append(halves[index%2], address)
+	for index, asked := range workers {
+		halves[index%2] = append(halves[index%2], asked.address)
 	}
 	var reports [2]screening.Report
 	group, ctx := errgroup.WithContext(ctx)

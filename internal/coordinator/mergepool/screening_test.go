@@ -2,7 +2,8 @@ package mergepool
 
 import (
 	"bytes"
-	"encoding/gob"
+	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -18,13 +19,18 @@ import (
 
 func rewriteReport(rewrite func(*screening.Report)) interceptor {
 	return func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		recorder, report, content := httptest.NewRecorder(), new(screening.Report), new(bytes.Buffer)
-		if next.ServeHTTP(recorder, request); gob.NewDecoder(recorder.Body).Decode(report) == nil {
-			rewrite(report)
-			_ = gob.NewEncoder(content).Encode(report)
+		var input merging.MeasureRequest
+		body, _ := io.ReadAll(request.Body)
+		_ = json.Unmarshal(body, &input)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		recorder, content := httptest.NewRecorder(), []byte(nil)
+		next.ServeHTTP(recorder, request)
+		if report, err := merging.DecodeReport(recorder.Body.Bytes(), input); err == nil {
+			rewrite(&report)
+			content = merging.EncodeReport(report, input.Sample)
 		}
-		writer.Header().Set("Content-Length", strconv.Itoa(content.Len()))
-		_, _ = content.WriteTo(writer)
+		writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
+		_, _ = writer.Write(content)
 	}
 }
 
@@ -35,7 +41,7 @@ func TestNoAggregatorCanChangeAMeasurement(t *testing.T) {
 	}{
 		"honest":      {passRequest, false},
 		"paused":      {blockRequest, false},
-		"wrong shape": {rewriteReport(func(report *screening.Report) { report.References[0] = 1000 }), false},
+		"wrong shape": {rewriteReport(func(report *screening.Report) { report.References[0] = 200 }), false},
 		"wrong score": {rewriteReport(func(report *screening.Report) { report.Measurements[0].ZScores[1] = -100 }), true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -27,10 +27,10 @@ const (
 
 // session is one attempt of one process to merge some partitions.
 type session struct {
+	worker
 	merge      *merge
-	address    string
 	partitions []int
-	// predecessors are the addresses that had these partitions before.
+	// predecessors are the names of the workers that had these partitions before.
 	predecessors []string
 	// startTime is the same for the sessions that have divided some work, and whose speeds are compared.
 	startTime time.Time
@@ -39,7 +39,7 @@ type session struct {
 	cancel  context.CancelFunc
 
 	// The fields below are guarded by merge.mutex.
-	mergedCount int
+	mergedCount, progressFrameCount int
 	// frameTime is that of the last frame, and progressTime that of the last one that was not a repetition.
 	frameTime, progressTime time.Time
 	// longestSilence is the longest time between two frames, and longestLag the largest lag at a frame.
@@ -144,6 +144,9 @@ func (s *session) recordFrame(frame shard.Frame, awaited []int) ([]int, error) {
 	case frame.Partition == shard.FrameFailure:
 		return nil, fmt.Errorf("the session failed: %.500q", frame.Content)
 	case frame.Partition == shard.FrameProgress:
+		if s.progressFrameCount++; len(frame.Content) > 0 || s.progressFrameCount > 2*int(1+time.Since(s.startTime)/shard.ProgressInterval) {
+			return nil, fmt.Errorf("%w: progress frame %d has %d bytes of content, or is too early", codec.ErrMalformed, s.progressFrameCount, len(frame.Content))
+		}
 		if count := int(min(frame.Count, int64(len(s.merge.payloads)))); count > s.mergedCount {
 			s.mergedCount, s.progressTime = count, s.frameTime
 		}

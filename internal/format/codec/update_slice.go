@@ -15,6 +15,18 @@ type UpdateFile struct {
 	offsets []int
 }
 
+// CheckUpdateHeader reads only the header of payload, which must be that of an update of parameterCount parameters.
+func CheckUpdateHeader(payload io.ReaderAt, parameterCount int) error {
+	header := make([]byte, headerSize)
+	if _, err := payload.ReadAt(header, 0); err != nil {
+		return fmt.Errorf("read the header of the update: %w", err)
+	}
+	if count := binary.LittleEndian.Uint32(header[1:]); int64(count) != int64(parameterCount) {
+		return newMalformedError("update is for %d parameters, expected %d", count, parameterCount)
+	}
+	return nil
+}
+
 // OpenUpdateFile reads the lengths at the start of payload.
 func OpenUpdateFile(p *Partitioning, payload *io.SectionReader) (UpdateFile, error) {
 	prefix := make([]byte, min(payload.Size(), int64(headerSize+binary.MaxVarintLen64*(1+p.GetPartitionCount()))))

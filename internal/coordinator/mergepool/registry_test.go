@@ -1,0 +1,55 @@
+package mergepool
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/shard"
+)
+
+// The hostile aggregator announces any address and instance at any time, also the address of the honest one.
+func TestOneCertificateIsOneAggregator(t *testing.T) {
+	const honestAddress = "127.0.0.1:1"
+	for seed := range uint64(50) {
+		synctest.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			pool := NewPool(PoolConfig{Logger: slog.New(slog.DiscardHandler), ProbeAggregator: func(name, address string) error {
+				if (name == "honest") != (address == honestAddress) {
+					return errors.New("another certificate answers")
+				}
+				return nil
+			}})
+			exclusionEnd, hasWorked := time.Now(), false
+			for step := range 300 {
+				time.Sleep([]time.Duration{0, 0, time.Second, 4 * time.Second, 11 * time.Minute}[random.IntN(5)])
+				require.NoError(t, pool.RecordHeartbeat(shard.Heartbeat{Address: honestAddress, LinkMbit: 1}, createCertificate("honest")))
+				message := shard.Heartbeat{Address: fmt.Sprint("127.0.0.1:", 1+random.IntN(4)), Instance: fmt.Sprint(random.IntN(3)), LinkMbit: 1}
+				_ = pool.RecordHeartbeat(message, createCertificate("hostile"))
+				synctest.Wait()
+				require.LessOrEqual(t, len(pool.ListAggregators()), 2)
+				require.LessOrEqual(t, len(pool.ListCaches()), 2)
+				require.NotContains(t, pool.ListSlowAddresses(), honestAddress)
+				workers := pool.registry.listWorkers(pool.timeouts.liveness)
+				require.Equal(t, worker{"honest", honestAddress}, workers[0])
+				for _, hostile := range workers[1:] {
+					require.False(t, time.Now().Before(exclusionEnd), "seed %d, step %d", seed, step)
+					require.NotEqual(t, honestAddress, hostile.address)
+					if hasWorked = true; random.IntN(4) == 0 {
+						pool.excludeAggregator(hostile, "wrong sums")
+						exclusionEnd = time.Now().Add(exclusionPeriod)
+					} else {
+						pool.recordSpeed(hostile, random.IntN(2) == 0, true)
+					}
+				}
+			}
+			require.True(t, hasWorked)
+		})
+	}
+}

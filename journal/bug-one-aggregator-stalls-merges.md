@@ -1,0 +1,9 @@
+# One aggregator delayed every merge by minutes
+
+**Found by** an independent model that tested the stores. With four ports it was the median session, sent one partition every 8 s, and ended each exclusion by announcing a restart.
+
+**Cause.** That of [the falsified screening](bug-one-aggregator-falsifies-screening.md). Also, each partition renewed the stall timeout, so two such aggregators of three sufficed.
+
+**Fix.** An exclusion and a backoff belong to the certificate. After the close, a session is late 10 s beyond twice the time of the first that finished, or after 60 s if none has. A flood of progress frames is malformed. Cost: restarting a repaired aggregator no longer ends its exclusion of an hour; restarting the coordinator that excluded it does.
+
+**Tests.** `TestSessionsThatTrickleTogetherAreLate`, `TestExclusionOutlastsARestart`, `TestFloodOfProgressFramesIsMalformed`.
