@@ -4,6 +4,6 @@
 
 **Cause.** The registry knew an aggregator by the address that it announced.
 
-**Fix.** The registry is keyed by the certificate's name. A name has one address, which changes only after 3 s of silence and counts once that certificate has answered there. Letting the newest heartbeat win was rejected: two processes with one certificate would both have been unusable, without a named cause.
+**Fix.** The registry is keyed by the certificate's name. A name has one address, the lowest with a heartbeat in the last 3 s, which counts once that certificate has answered there. With the newest heartbeat's address, two processes with one certificate would both have been unusable. With the first one's, which was built first, the coordinators chose different ones.
 
 **Tests.** `TestOneCertificateIsOneAggregator`.

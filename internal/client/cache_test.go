@@ -167,10 +167,13 @@ func TestProbeReadsLittleOfAnEndlessResponse(t *testing.T) {
 	sentBytes := make(chan int, 1)
 	cache := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		total := 0
-		for count, err := 0, error(nil); err == nil; total += count {
-			count, err = writer.Write(content)
+		for {
+			count, err := writer.Write(content)
+			if total += count; err != nil {
+				sentBytes <- total
+				return
+			}
 		}
-		sentBytes <- total
 	}))
 	defer cache.Close()
 	startWithCache(t, content, cache.Client(), cache.Listener.Addr().String())

@@ -60,14 +60,14 @@ func (r aggregatorRecord) getProblem(timeout time.Duration) string {
 	return r.connectionProblem
 }
 
-// recordHeartbeat reports whether the caller must probe the aggregator and call recordProbe. An aggregator has one address,
-// which changes only after a silence of timeout.
+// recordHeartbeat reports whether the caller must probe the aggregator and call recordProbe. An aggregator has one address:
+// the lowest with a heartbeat within timeout, so that all coordinators choose the same of two processes.
 func (r *registry) recordHeartbeat(name string, message shard.Heartbeat, timeout time.Duration) (isProbeDue bool, _ error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	record := r.records[name]
 	hasMoved := record.heartbeat.Address != message.Address
-	if hasMoved && time.Since(record.lastHeartbeat) <= timeout {
+	if message.Address > record.heartbeat.Address && time.Since(record.lastHeartbeat) <= timeout {
 		return false, fmt.Errorf("%s already runs at %.300s; stop that process, or give this one its own certificate", name, record.heartbeat.Address)
 	}
 	if hasMoved {
