@@ -6,4 +6,4 @@ The project's own tests found it. With over 40% of the members out of contact, n
 
 **Fix.** It counts the present members. The round in which they fail still waits, and so do rounds with members that claim to be ready.
 
-**Test.** `TestCrashedMembersLeaveTheQuorumButNotTheMinimum`. See also [two-sets-of-members.md](two-sets-of-members.md).
+**Test.** `TestCrashedMembersLeaveTheQuorumButNotTheMinimum`, `TestOnlyALastingAbsenceLowersTheQuorum`. See also [two-sets-of-members.md](two-sets-of-members.md).

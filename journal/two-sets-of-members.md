@@ -13,7 +13,8 @@ Except where a number is given, the options were compared by reasoning and in th
 | Drop members that are out of contact from the roster | not built: a gap of 3 s at the opening would cost a member the round |
 | Lower the open round's quorum when members lose contact | not built: a failover would close rounds early |
 | Omit members that keep missing their timeouts | not built: a slow honest cohort would lower the quorum, which makes the next slowest late |
-| **Keep them in the roster, and plan the quorum from those that are ready or were just saved** | chosen |
+| Keep them in the roster, and plan the quorum from those that are ready or were just saved | built first. After the loss of a leader, 30 of 400 healthy members counted as absent, and a round closed at 222 updates |
+| **The same, but omit a member only after three missed rounds, or one that reached its deadline** | chosen. A quorum of 100% omits nobody |
 
 **Costs.** Whoever cuts members off lowers the quorum, though not `minimum_updates`. Members that decline now raise a derived minimum, so a run that most decline needs `--members`.
 

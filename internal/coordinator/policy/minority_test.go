@@ -187,6 +187,20 @@ func TestCrashedMembersLeaveTheQuorumButNotTheMinimum(t *testing.T) {
 	require.Equal(t, 40, c.run.Round.Descriptor.QuorumCount)
 }
 
+func TestOnlyALastingAbsenceLowersTheQuorum(t *testing.T) {
+	c := newConsortium(t, 20)
+	c.openRound()
+	c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: c.listRoster()[15:]}})
+	for _, expected := range []int{12, 12, 9, 9} {
+		c.submitUpdates(c.listRoster()[:15], 0)
+		c.state.ApplyCommand(c.preparePublication(time.Second))
+		require.Equal(t, expected, c.run.Round.Descriptor.QuorumCount)
+	}
+	c.setAttendance(20, attendancePresent)
+	c.trainRound(time.Second)
+	require.Equal(t, 16, c.run.Round.Descriptor.PresentCount)
+}
+
 func TestLimitedMembersDoNotCountTowardsTheMinimumWithUnequalWeights(t *testing.T) {
 	c := newConsortium(t, 9)
 	c.run.Settings.WeightCapRatio = 4

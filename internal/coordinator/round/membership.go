@@ -9,6 +9,10 @@ import "sparsemerge/internal/format/protocol"
 //
 // Between them lies the roster, which only grants the right to send an update.
 
+// offlineRoundCount is the number of consecutive missed rounds after which an absent member is offline. The loss of a server
+// makes members absent for a moment, and must not lower the quorum.
+const offlineRoundCount = 3
+
 // HasMember reports whether member belongs to the run. One that is away, silent or declining does. One that is suspended,
 // has withdrawn for good, or has enrolled during the run and not caught up yet does not.
 func (r *Run) HasMember(member *Member) bool {
@@ -41,19 +45,18 @@ func (r *Run) ListRoster(runMembers []uint32) (roster []uint32) {
 	return roster
 }
 
-// ListPresentMembers returns the members of roster that are ready, or were saved in the last round. It returns the whole
-// roster if contacts do not show who will send: in round 1, on the planned clock, and if those members cannot reach
-// minimumUpdates, as after an outage. So it does with a quorum of 100%, by which the operator asks for every member.
+// ListPresentMembers returns the members of roster that are not offline. It returns the whole roster on the planned clock,
+// if those members cannot reach minimumUpdates, as after an outage, and with a quorum of 100%, which asks for every member.
 func (r *Run) ListPresentMembers(roster []uint32, minimumUpdates int) (present []uint32) {
 	fullWeightCount := 0
 	for _, member := range roster {
-		if participant := r.Participants[member]; !participant.IsAbsent || participant.LastSavedRound == r.GetVersion() {
+		if !r.Participants[member].IsOffline {
 			if present = append(present, member); !r.Screening.State.IsWeightLimited(member) {
 				fullWeightCount++
 			}
 		}
 	}
-	if r.GetVersion() == 0 || r.Settings.PlannedClock || r.Settings.QuorumPercent == 100 || fullWeightCount < minimumUpdates {
+	if r.Settings.PlannedClock || r.Settings.QuorumPercent == 100 || fullWeightCount < minimumUpdates {
 		return roster
 	}
 	return present

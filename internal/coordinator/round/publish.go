@@ -97,6 +97,8 @@ func (r *Run) countParticipation(round *Round) {
 		if _, isSaved := round.Saved[member]; isSaved {
 			participant.MissedStreak = 0
 		}
+		isLasting := participant.IsOffline || participant.MissedStreak >= offlineRoundCount || round.Elapsed >= round.GetDeadline()
+		participant.IsOffline = participant.IsAbsent && participant.MissedStreak > 0 && isLasting
 		participant.LongestMissedStreak = max(participant.LongestMissedStreak, participant.MissedStreak)
 		r.Participants[member] = participant
 	}

@@ -151,7 +151,9 @@ func (c *RecordContacts) computeDecision(s *State, _ *Command) (decision, error)
 			run.LeadTimes = *c.LeadTimes
 		}
 		for _, member := range c.Present {
-			run.changeParticipant(member, func(participant *Participant) { participant.IsAbsent, participant.IsJoining = false, false })
+			run.changeParticipant(member, func(participant *Participant) {
+				participant.IsAbsent, participant.IsOffline, participant.IsJoining = false, false, false
+			})
 			if run.IsAwaitingTrainers() && run.AdmitsMember(s.GetMember(member)) {
 				run.Round.AwaitsTrainers = false
 			}
