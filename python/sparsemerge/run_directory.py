@@ -1,6 +1,6 @@
 """Where the files of a run are. Those of the production run are in the member directory itself.
 
-Only the identity, the policy, the exclusions, the approvals and the privacy ledger are shared among runs.
+Only the identity, the policy, the exclusions, the approvals, the evaluation set and the privacy ledger are shared.
 """
 
 import re

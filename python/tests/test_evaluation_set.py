@@ -1,6 +1,7 @@
 """The evaluation set is chosen once, and nothing that overlaps it is trained on."""
 
 import contextlib
+import itertools
 import json
 import re
 import shutil
@@ -9,6 +10,7 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from scan_arguments import create_arguments
 from test_corpus import generate_text, list_private_texts
 
 from sparsemerge.documents import evaluation_set
@@ -17,6 +19,7 @@ from sparsemerge.documents.corpus_database import VERSION_6_SCHEMA
 from sparsemerge.documents.sample_contracts import generate_contracts
 from sparsemerge.documents.similarity import compute_sketch
 from sparsemerge.privacy.withdrawal import record_contracts
+from sparsemerge.redaction.settings import list_redaction_lines
 
 DATABASE_PATH = Path("member/corpus.sqlite")
 TEXTS = [f"{index} {generate_text(index)}" for index in range(120)]
@@ -233,6 +236,7 @@ def test_replaced_contract_leaves_no_text_or_sketch_and_affects_no_privacy_unit(
 def convert_to_format_8(statements):
     """Keeps the tables that release 0.5.0 had, and then executes `statements`."""
     DATABASE_PATH.rename("new.sqlite")
+    Path("member/evaluation-set.json").unlink()
     with contextlib.closing(sqlite3.connect(DATABASE_PATH)) as database:
         database.executescript(f"""{VERSION_6_SCHEMA} ATTACH 'new.sqlite' AS new; PRAGMA user_version = 8;
             PRAGMA secure_delete = ON;
@@ -276,3 +280,83 @@ def test_set_survives_the_loss_of_the_key():
     Path("member/covered-files.key").unlink()
     replace_contracts(TEXTS + [f"{text} signed" for text in TEXTS])
     assert scan_sides() == expected
+
+
+def scan_run(directory, lines=()):
+    """Is scan_sides for the corpus in `directory`."""
+    Path(directory).mkdir(parents=True, exist_ok=True)
+    with contextlib.closing(Corpus(Path(directory, "corpus.sqlite"))) as corpus:
+        corpus.scan_files(Path("data"), lines)
+        sides = [corpus.list_passages(side) for side in (False, True)]
+        return [{int(corpus.get_record(key)["text"].split()[0]) for key in keys} for keys in sides]
+
+
+MORE_TEXTS = [f"{index} {generate_text(index)}" for index in range(400)]
+
+
+@pytest.mark.parametrize("directory", ["member", "member/experiments/other"])
+@pytest.mark.parametrize("lost_name", ["", "corpus.sqlite", "evaluation-set.json"])
+def test_each_corpus_of_a_member_has_the_same_set(directory, lost_name):
+    replace_contracts(TEXTS)
+    _, evaluation = scan_sides()
+    replace_contracts(MORE_TEXTS)
+    if lost_name:
+        Path("member", lost_name).unlink()
+    assert scan_run(directory) == scan_sides() == [set(range(400)) - evaluation, evaluation]
+
+
+def test_experiment_with_another_set_neither_trains_on_the_set_of_the_member_nor_evaluates_what_it_has_trained_on(
+    monkeypatch,
+):
+    monkeypatch.setattr(evaluation_set, "PASSAGE_COUNT", 5)
+    replace_contracts(TEXTS)
+    _, evaluation = scan_sides()
+    replace_contracts(MORE_TEXTS)
+    Path("old").mkdir()
+    shutil.copy("member/covered-files.key", "old")
+    _, old_evaluation = scan_run("old")
+    shutil.copytree("old", "member/experiments/other")
+    assert old_evaluation - evaluation
+    assert scan_run("member/experiments/other") == [set(range(400)) - evaluation, evaluation & old_evaluation]
+    assert scan_sides()[1] == evaluation
+
+
+def test_contracts_with_many_records_are_held_out():
+    records = [
+        {"contract": str(index), "text": f"{index} {generate_text(f'{index} {clause}', 20)}"}
+        for index in range(100)
+        for clause in range(evaluation_set.MAXIMUM_UNIT_SIZE + 1)
+    ]
+    Path("data/clauses.jsonl").write_text("\n".join(map(json.dumps, records)))
+    training, evaluation = scan_sides()
+    assert len(evaluation) > 1 and training == set(range(100)) - evaluation
+
+
+@pytest.mark.parametrize("layout", ["files", "renamed records"])
+def test_redaction_does_not_change_the_set(layout):
+    replace_contracts([text + " Zanzibar" * (index % 3 > 0) for index, text in enumerate(MORE_TEXTS)], layout=layout)
+    expected = scan_sides()
+    Path("terms.txt").write_text("Zanzibar")
+    lines = list_redaction_lines(create_arguments(redact=[Path("terms.txt")]))
+    assert scan_sides(*lines) == scan_run("member/experiments/other", lines) == expected
+    assert b"Zanzibar" not in DATABASE_PATH.read_bytes()
+
+
+def test_edited_contract_stays_in_the_set():
+    replace_contracts(TEXTS, layout="files")
+    expected = scan_sides()
+    for step in (20, 30):
+        Path(f"data/{min(expected[1])}.txt").write_text(revise_text(TEXTS[min(expected[1])], 5, step))
+        assert scan_sides() == expected and len(scan_passages()[1]) == len(expected[1]) > 2
+
+
+@pytest.mark.parametrize(("stopped", "active"), list(itertools.permutations(["member", "member/experiments/other"])))
+def test_withdrawn_text_is_erased_from_the_corpus_of_a_stopped_run(stopped, active):
+    replace_contracts(TEXTS, layout="files")
+    expected = scan_run(stopped)
+    scan_run(active)
+    Path("data/0.txt").unlink()
+    scan_run(active, ["1.txt"])
+    content = Path(stopped, "corpus.sqlite").read_bytes()
+    assert [text[:100].encode() in content for text in TEXTS[:3]] == [False, False, True]
+    assert scan_run(stopped) == [side - {0} for side in expected]

@@ -226,6 +226,34 @@ def test_common_clauses_of_an_excluded_contract_do_not_withhold_the_contracts_in
     assert print_texts(capfd, exclude=["Litigation"]) == scan_texts("Litigation") == PUBLIC | own_texts | {FORM}
 
 
+@pytest.mark.parametrize("depth", [1, 2])
+def test_excluded_text_is_found_inside_escaped_json(depth):
+    secret = SECRET.replace("secret", "тайна\U00020000").replace("0 ", "0\n")
+    write_text("data/Litigation/a.txt", secret)
+    for _ in range(depth):
+        secret = json.dumps({"text": secret})
+    write_text("data/a.jsonl", f"The tool returned {secret}")
+    assert scan_texts("Litigation") == PUBLIC
+
+
+@pytest.mark.parametrize("change", ["edit", "deletion of the first copy"])
+def test_outdated_field_of_a_conversation_is_erased_and_causes_a_discard(change):
+    messages = [{"role": "user", "content": "Fee?"}, {"role": "assistant", "content": "None."}]
+    write_records("data/a.jsonl", [{"messages": messages, "context": "Zanzibar"}])
+    if change != "edit":
+        write_records("data/b.jsonl", [{"messages": messages, "context": "a client"}])
+    with start_monitor() as monitor:
+        if change == "edit":
+            write_records("data/a.jsonl", [{"messages": messages, "context": "a client"}])
+        else:
+            Path("data/a.jsonl").unlink()
+        with pytest.raises(ContractWithdrawnError):
+            monitor.check_contracts()
+        (key,) = monitor._corpus.list_all_passages("chat", 2)
+        assert monitor._corpus.get_record(key)["context"] == "a client"
+    assert b"Zanzibar" not in Path("member/corpus.sqlite").read_bytes()
+
+
 def publish_secret(generator, name, text):
     """Puts `text` under one of the exclusions. Returns the name of the file that has it."""
     route = generator.choice(["file", "overwrite", "row", "record of a contract", "email", "member"])

@@ -68,6 +68,12 @@ def test_table_and_archive_are_read_once_they_are_named_or_approved(server):
     assert scan_texts(data=ROOT) == {"Rent", "Term", "Fee", "Notice"}
 
 
+def test_key_that_is_no_path_is_reported(server):
+    server.objects["contracts//b.txt"] = b"Fee"
+    assert scan_texts(data=ROOT) == {"Rent", "Term"}
+    assert f"its key, {URL}//b.txt, has //" in PROBLEMS_PATH.read_text()
+
+
 def test_denied_access_and_missing_prefix_are_named(server):
     with pytest.raises(SparsemergeError, match=f"{URL}/absent does not exist"):
         scan_texts(data=ROOT / "absent")

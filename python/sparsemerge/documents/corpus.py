@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import functools
 import itertools
+import operator
 import os
 import sqlite3
 from collections.abc import Collection, Iterable, Iterator, Sequence
@@ -188,7 +189,8 @@ class Corpus(CorpusDatabase):
 
     def list_digests(self) -> NDArray[numpy.int64]:
         """Returns the digest of each distinct contract that was read."""
-        return numpy.fromiter((row[0] for row in self.execute("SELECT digest FROM contracts")), numpy.int64)
+        query = "SELECT digest, coalesce(field_digest, 0) FROM contracts LEFT JOIN chat_sources ON contract = id"
+        return numpy.fromiter(itertools.starmap(operator.xor, self.execute(query)), numpy.int64)
 
     def list_passages(
         self, is_held_out: bool, objective: str = "text", after: int = -1, limit: int = -1, is_private: bool = False

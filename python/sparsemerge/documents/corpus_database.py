@@ -78,11 +78,17 @@ CREATE VIEW passages AS SELECT samples.rowid AS rowid, contract, file, objective
     FROM samples CROSS JOIN slots ON slots.id = slot LEFT JOIN copies USING (contract);
 """
 # A problem has a `group_key` if it withholds all records of that group. `read_count` is the number of results of a file
-# whose reading was interrupted, and otherwise NULL.
+# whose reading was interrupted, and otherwise NULL. Conversations with one digest can differ in their other fields:
+# `chat_sources` has the file that supplied the stored ones, and their digest, or 0 without any.
 VERSION_10_CHANGES = """
 ALTER TABLE problems ADD COLUMN group_key INTEGER;
 ALTER TABLE files ADD COLUMN read_count INTEGER;
 CREATE INDEX problems_by_group ON problems (group_key) WHERE group_key IS NOT NULL;
+CREATE TABLE chat_sources (
+    contract INTEGER PRIMARY KEY REFERENCES contracts ON DELETE CASCADE,
+    file INTEGER REFERENCES files ON DELETE CASCADE, field_digest INTEGER);
+CREATE INDEX chat_sources_by_file ON chat_sources (file);
+DELETE FROM settings WHERE name = 'excluded_texts';
 """
 # The journal of a withdrawal has the old text. Its deletion is the commit, and EXTRA makes that deletion durable.
 CONNECTION_SETTINGS = """

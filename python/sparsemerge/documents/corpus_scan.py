@@ -14,11 +14,13 @@ from sparsemerge.documents.access_thread import iterate_in_access_thread
 from sparsemerge.documents.containers import CONTAINER_REASONS
 from sparsemerge.documents.corpus_database import CorpusDatabase
 from sparsemerge.documents.corpus_units import CHECKSUM_SHIFT, assign_units, get_compared_text
+from sparsemerge.documents.evaluation_store import share_evaluation_set
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.fingerprints import compute_group_key, compute_key, compute_key_digest
 from sparsemerge.documents.selection import Candidate, Selection
 from sparsemerge.documents.signatures import get_signature, list_signatures
 from sparsemerge.documents.similarity import compute_sketch
+from sparsemerge.documents.stopped_runs import erase_contracts
 from sparsemerge.documents.text_matcher import TextMatcher
 
 PASSAGE_LENGTH = 4000
@@ -44,9 +46,16 @@ class CorpusScan:
 
     def __init__(self, database: CorpusDatabase, selection: Selection) -> None:
         self._database, self._selection = database, selection
+        self._removed_digests = list[int]()
+        self._has_outdated_files = False
 
     def read_files(self, may_be_read: Callable[[bytes], bool]) -> None:
         """Reads new and changed files, and forgets removed and excluded ones. Reports each that may not be read."""
+        self._read_changed_files(may_be_read)
+        if self._has_outdated_files:
+            self._read_changed_files(may_be_read)
+
+    def _read_changed_files(self, may_be_read: Callable[[bytes], bool]) -> None:
         signatures = collections.deque[str | None]()
         with self._update_contracts():
             self._invalidate_files()
@@ -74,16 +83,20 @@ class CorpusScan:
     def withhold_texts(self) -> bool:
         """Applies the texts that are new to the corpus. Returns whether it has removed a contract."""
         with self._database:
-            return self._apply_excluded_texts()
+            is_changed = self._apply_excluded_texts()
+        self._erase_from_stopped_runs()
+        return is_changed
 
     @contextlib.contextmanager
     def _update_contracts(self) -> Iterator[None]:
         """Encloses a transaction that changes `files`, and then updates the contracts, their units and the split."""
         with self._database:
             yield
+            self._remove_outdated_conversations()
             self._delete_unused_contracts()
         with self._database:
             self._apply_excluded_texts()
+        self._erase_from_stopped_runs()
         self._database.executescript(CREATE_KEY_INDEX)
         with self._database:
             if self._selection.paths is None:
@@ -91,11 +104,30 @@ class CorpusScan:
             else:  # Grouping compares all contracts, so it waits for the next complete scan.
                 self._database.execute("UPDATE contracts SET unit = group_key WHERE unit IS NULL")
                 self._database.replace_setting("grouping", "")
-            evaluation_set.split_new_contracts(self._database, self._selection.key)
+        key = self._selection.key
+        with share_evaluation_set(self._database, self._selection.directory, compute_key_digest(key)) as stored_rows:
+            evaluation_set.split_new_contracts(self._database, key, stored_rows)
+
+    def _erase_from_stopped_runs(self) -> None:
+        erase_contracts(self._selection.directory, self._database.path, self._removed_digests, self._selection.key)
+        self._removed_digests.clear()
+
+    def _remove_outdated_conversations(self) -> None:
+        """Without the file that has supplied the other fields of a conversation, its copies must be read again."""
+        condition = """contract IN (
+            SELECT id FROM contracts WHERE objective = 'chat' AND id NOT IN (SELECT contract FROM chat_sources))"""
+        query = f"UPDATE files SET signature = NULL WHERE id IN (SELECT file FROM copies WHERE {condition})"
+        self._has_outdated_files = self._database.execute(query).rowcount > 0
+        self._database.execute(f"DELETE FROM copies WHERE {condition}")
 
     def _delete_unused_contracts(self) -> None:
-        condition = "id NOT IN (SELECT contract FROM copies)"
+        self._delete_contracts("id NOT IN (SELECT contract FROM copies)")
+
+    def _delete_contracts(self, condition: str) -> None:
         evaluation_set.record_former_contracts(self._database, condition, self._selection.key)
+        self._removed_digests += [
+            row[0] for row in self._database.execute(f"SELECT digest FROM contracts WHERE {condition}")
+        ]
         self._database.execute(f"DELETE FROM contracts WHERE {condition}")
 
     def _invalidate_files(self) -> None:
@@ -167,7 +199,7 @@ class CorpusScan:
                 self._add_problem(file_id, problem)
             else:
                 contract_count, has_records = contract_count + 1, has_records or candidate.contract.is_record
-                execute("REPLACE INTO copies VALUES (?, ?)", [file_id, self._add_contract(result)])
+                execute("REPLACE INTO copies VALUES (?, ?)", [file_id, self._add_contract(result, file_id)])
             if candidate.is_file_quarantined:
                 break
         if contract_count:
@@ -182,23 +214,35 @@ class CorpusScan:
         row = [file_id, problem.kind, str(problem), group_key]
         self._database.execute("INSERT INTO problems VALUES (?, ?, ?, ?)", row)
 
-    def _add_contract(self, indexed: _IndexedContract) -> int | None:
+    def _add_contract(self, indexed: _IndexedContract, file_id: int | None) -> int | None:
         execute, contract = self._database.execute, indexed.candidate.contract
         contract_id: int | None = self._database.query_number(
             "SELECT max(id) FROM contracts WHERE digest = ?", indexed.digest
         )
-        if not contract_id:
+        is_new, is_source = not contract_id, contract.objective == "chat"
+        if is_source and contract_id:
+            is_source = not self._database.query_number(
+                "SELECT count(*) FROM chat_sources WHERE contract = ?", contract_id
+            )
+            if is_source and self._database.list_passage_records(contract_id)[0][1] != contract.training_record:
+                self._delete_contracts(f"id = {contract_id}")
+                is_new = True
+        if is_new:
             group_key = compute_group_key(contract.group) if contract.group else indexed.digest
-            query = "INSERT INTO contracts (digest, objective, length, group_key) VALUES (?, ?, ?, ?)"
-            contract_id = execute(query, [indexed.digest, contract.objective, len(contract.text), group_key]).lastrowid
+            query = "INSERT INTO contracts (id, digest, objective, length, group_key) VALUES (?, ?, ?, ?, ?)"
+            row = [contract_id or None, indexed.digest, contract.objective, len(contract.text), group_key]
+            contract_id = execute(query, row).lastrowid
             for key, text in indexed.passages.items():
                 self._database.add_passage(contract_id, contract.objective, key, text)
             if indexed.sketch:
                 values = [contract_id, indexed.digest >> CHECKSUM_SHIFT, indexed.sketch]
                 execute("INSERT INTO sketches VALUES (?, ?, ?)", values)
-        execute(
-            "INSERT OR IGNORE INTO fingerprints VALUES (?, ?)", [contract_id, indexed.candidate.fingerprints.tobytes()]
-        )
+        if is_source:
+            has_fields = len(contract.text) != len(contract.identifying_text)
+            field_digest = compute_key(contract.text, "fields") if has_fields else 0
+            execute("INSERT INTO chat_sources VALUES (?, ?, ?)", [contract_id, file_id, field_digest])
+        if is_source or contract.objective != "chat":
+            execute("REPLACE INTO fingerprints VALUES (?, ?)", [contract_id, indexed.candidate.fingerprints.tobytes()])
         return contract_id
 
     def _apply_excluded_texts(self) -> bool:

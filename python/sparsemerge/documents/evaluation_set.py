@@ -1,4 +1,4 @@
-"""Chooses a corpus's evaluation set once, and keeps the passages that overlap it out of training.
+"""Chooses a member's evaluation set once, and keeps the passages that overlap it out of training.
 
 `evaluation_contracts` keeps its fingerprints, also while a contract is absent. `former_contracts` keeps a sample of
 those of each removed contract that was trained on, so that no later draft of it is chosen. Neither has any text.
@@ -9,7 +9,8 @@ import math
 from collections.abc import Iterable
 
 from sparsemerge.documents.corpus_database import CorpusDatabase
-from sparsemerge.documents.fingerprints import Fingerprints, compute_fingerprints, decode_fingerprints
+from sparsemerge.documents.evaluation_store import SELECT_ROWS, Row
+from sparsemerge.documents.fingerprints import FINGERPRINT_TYPE, Fingerprints, compute_fingerprints, decode_fingerprints
 from sparsemerge.documents.overlap import OverlapIndex
 
 HELD_OUT_PERIOD = 20
@@ -29,21 +30,27 @@ SELECT_CANDIDATES = f"""SELECT group_key FROM contracts WHERE objective = ?1 GRO
     HAVING count(is_held_out) = 0 AND NOT max(digest IN (SELECT digest FROM former_contracts))
         AND (max(id IN (SELECT id FROM temp.successors)) OR group_key IN (
             SELECT unit FROM contracts WHERE objective = ?1 AND unit % ?2 = 0
-            GROUP BY unit HAVING count(*) <= {MAXIMUM_UNIT_SIZE}))
+            GROUP BY unit HAVING count(DISTINCT group_key) <= {MAXIMUM_UNIT_SIZE}))
     ORDER BY group_key"""
+IS_PRESENT = "EXISTS (SELECT 1 FROM contracts WHERE digest = evaluation_contracts.digest)"
 IN_GROUP = "objective = ? AND group_key = ?"
 
 
-def split_new_contracts(database: CorpusDatabase, key: bytes) -> None:
-    """Sets each missing `is_held_out`. `key` is that of the fingerprints."""
+def split_new_contracts(database: CorpusDatabase, key: bytes, stored_rows: list[Row] | None) -> None:
+    """Sets each missing `is_held_out`. `key` is that of the fingerprints, and `stored_rows` are the member's set."""
     execute = database.execute
-    for (objective,) in execute("SELECT DISTINCT objective FROM contracts WHERE is_held_out IS NULL").fetchall():
-        execute(
-            f"UPDATE contracts SET is_held_out = {EVALUATION} WHERE digest IN (SELECT digest FROM evaluation_contracts)"
-        )
+    is_replaced = stored_rows is not None and _replace_set(database, stored_rows)
+    query = "SELECT DISTINCT objective FROM contracts WHERE ? OR is_held_out IS NULL"
+    for (objective,) in execute(query, [is_replaced]).fetchall():
+        _hold_out_known_contracts(database, objective)
         query = f"SELECT count(DISTINCT group_key) FROM contracts WHERE objective = ? AND is_held_out = {EVALUATION}"
         if (present_count := database.query_number(query, objective)) < MINIMUM_CONTRACT_COUNT:
             _add_contracts(database, objective, _list_candidates(database, objective, is_empty=not present_count))
+        else:
+            _add_contracts(database, objective, _list_successors(database, objective))
+        if is_replaced:  # All contracts are compared with the new set. One that this run has trained on is not used.
+            query = f"UPDATE contracts SET is_held_out = {OVERLAP} WHERE objective = ? AND is_held_out = {TRAINING}"
+            execute(query, [objective])
         _drop_overlaps(database, objective, key)
     execute("DELETE FROM former_contracts WHERE digest IN (SELECT digest FROM contracts)")
     query = f"""SELECT 1 FROM samples CROSS JOIN contracts ON id = contract WHERE samples.objective = ?1
@@ -53,7 +60,61 @@ def split_new_contracts(database: CorpusDatabase, key: bytes) -> None:
         if not execute(query, [objective]).fetchone():  # Holding out would leave nothing to train on.
             execute(f"UPDATE contracts SET is_held_out = {TRAINING} WHERE objective = ?", [objective])
             execute("DELETE FROM dropped_passages WHERE objective = ?", [objective])
-            execute("DELETE FROM evaluation_contracts WHERE objective = ?", [objective])
+            execute(f"DELETE FROM evaluation_contracts WHERE objective = ? AND {IS_PRESENT}", [objective])
+
+
+def _compute_identity(digest: int, objective: str, group_key: int, content: bytes) -> tuple[object, ...]:
+    """Unlike `digest`, it is that of the text before redaction, without letter case, punctuation and spacing."""
+    return objective, group_key if group_key != digest else None, content[: FINGERPRINT_TYPE.itemsize]
+
+
+def _replace_set(database: CorpusDatabase, rows: list[Row]) -> bool:
+    """Adopts the `rows` that another run has stored. Returns whether they have other contracts."""
+    if (own_rows := database.execute(SELECT_ROWS).fetchall()) == rows:
+        return False
+    own_identities, identities = ({_compute_identity(*row): row for row in items} for items in (own_rows, rows))
+    if own_identities.keys() == identities.keys():  # That run has other redactions or common text.
+        return False
+    database.execute("DELETE FROM evaluation_contracts")
+    query = "INSERT OR IGNORE INTO evaluation_contracts VALUES (?, ?, ?, ?)"
+    database.executemany(query, [own_identities.get(_compute_identity(*row), row) for row in rows])
+    database.execute(f"""UPDATE contracts SET is_held_out = {OVERLAP}
+        WHERE is_held_out = {EVALUATION} AND digest NOT IN (SELECT digest FROM evaluation_contracts)""")
+    return True
+
+
+def _hold_out_known_contracts(database: CorpusDatabase, objective: str) -> None:
+    """Finds the set among the new contracts, also after a change of the redactions or of a reader."""
+    execute = database.execute
+    query = f"SELECT * FROM evaluation_contracts WHERE objective = ? AND NOT {IS_PRESENT}"
+    absent_digests = {_compute_identity(*row): row[0] for row in execute(query, [objective])}
+    query = """SELECT digest, objective, group_key, substr(content, 1, 8)
+        FROM contracts NOT INDEXED CROSS JOIN fingerprints ON contract = id WHERE is_held_out IS NULL"""
+    for row in execute(query) if absent_digests else ():
+        if (digest := absent_digests.pop(_compute_identity(*row), None)) is not None:
+            query = "UPDATE OR IGNORE evaluation_contracts SET digest = ?, group_key = ? WHERE digest = ?"
+            execute(query, [row[0], row[2], digest])
+    execute(f"""UPDATE contracts SET is_held_out = {EVALUATION}
+        WHERE is_held_out IS NULL AND digest IN (SELECT digest FROM evaluation_contracts)""")
+
+
+def _list_successors(database: CorpusDatabase, objective: str) -> list[int]:
+    """Returns one entirely new draft for each contract of the set that is absent and has no draft in the set."""
+    query = f"""SELECT max({IS_PRESENT}) FROM evaluation_contracts WHERE objective = ?
+        GROUP BY group_key ORDER BY group_key"""
+    absent_indices = {index for index, (flag,) in enumerate(database.execute(query, [objective])) if not flag}
+    if not absent_indices:
+        return []
+    index, group_keys = _load_evaluation_set(database, objective)[1], []
+    query = """SELECT group_key FROM contracts
+        WHERE objective = ?1 AND group_key = (SELECT group_key FROM contracts WHERE id = ?2) GROUP BY group_key
+        HAVING count(is_held_out) = 0 AND NOT max(digest IN (SELECT digest FROM former_contracts))"""
+    for contract_id, fingerprints in database.iterate_fingerprints("objective = ? AND is_held_out IS NULL", objective):
+        if (overlaps := set(index.find_overlaps(fingerprints))) and overlaps <= absent_indices:
+            rows = database.execute(query, [objective, contract_id]).fetchall()
+            group_keys += [group_key for (group_key,) in rows if group_key not in group_keys]
+            absent_indices -= overlaps if rows else set()
+    return group_keys
 
 
 def record_former_contracts(database: CorpusDatabase, condition: str, key: bytes) -> None:
@@ -129,7 +190,7 @@ def _add_contracts(database: CorpusDatabase, objective: str, group_keys: list[in
         index.remove_common_text((fingerprints for _, fingerprints in database.iterate_fingerprints()), 0)
         overlaps.update(itertools.chain.from_iterable(map(index.find_overlaps, itertools.chain(first, trained))))
     groups = [group for position, group in enumerate(groups) if position not in overlaps]
-    query = f"INSERT INTO evaluation_contracts SELECT digest, objective, group_key, content {source}"
+    query = f"INSERT OR IGNORE INTO evaluation_contracts SELECT digest, objective, group_key, content {source}"
     database.executemany(query, groups)
     database.executemany(f"UPDATE contracts SET is_held_out = {EVALUATION} WHERE {IN_GROUP}", groups)
 

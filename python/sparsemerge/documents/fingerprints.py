@@ -1,6 +1,7 @@
 """Keyed fingerprints of a text. They are stored, so a change needs new formats of the corpus and the exclusions."""
 
 import hashlib
+import re
 import secrets
 from collections.abc import Sequence
 from pathlib import Path
@@ -17,6 +18,8 @@ from sparsemerge.durable import replace_file
 WINDOW_LENGTH = 12
 FINGERPRINT_TYPE = numpy.dtype("<i8")
 METADATA_FIELDS = {"role", "weight"}
+# Of JSON inside a string, such as the result of a tool, at any depth.
+ESCAPE_SEQUENCE = re.compile(r"\\++(?:u([0-9a-fA-F]{4})|[nrtf])?")
 KEY_FILE_NAME, KEY_LENGTH = "covered-files.key", 32
 
 # The digest of all words, followed by the sampled shingles in the order of the text.
@@ -78,4 +81,12 @@ def decode_fingerprints(content: bytes) -> Fingerprints:
 def _join_strings(value: object) -> str:
     if isinstance(value, dict):
         value = [item for name, item in value.items() if name not in METADATA_FIELDS]
-    return " ".join(map(_join_strings, value)) if isinstance(value, list) else str(value)
+    return " ".join(map(_join_strings, value)) if isinstance(value, list) else _decode_escapes(str(value))
+
+
+def _decode_escapes(text: str) -> str:
+    """Replaces escaped white space and other backslashes by a space, which separates words as they do."""
+    if "\\" not in text:
+        return text
+    text = ESCAPE_SEQUENCE.sub(lambda match: chr(int(match[1], 16)) if match[1] else " ", text)
+    return text.encode("utf-16", "surrogatepass").decode("utf-16", "replace")

@@ -5,6 +5,7 @@ import errno
 import os
 import posixpath
 import re
+import urllib.parse
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from pathlib import Path
 
@@ -151,6 +152,10 @@ class Walker:
                 visited.add(posixpath.join(root.real_path, self._root.name))
             return
         yield root
+        for path in storage.list_invalid_paths(self._root):
+            location = f"{root.path}/{urllib.parse.quote(path.removeprefix(f'{self._root}/'), safe='')}"
+            detail = f"its key, {storage.format_location(path)}, has //, . or ..; rename it"
+            yield Entry(Path(location), location, location, False, problem=Problem(location, "skipped", detail))
         pending = [] if root.problem else [root]
         while pending:
             directory = pending.pop()

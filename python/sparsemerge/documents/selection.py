@@ -96,9 +96,9 @@ class Selection:
         is_review: bool = False,
         paths: Collection[bytes] | None = None,
     ) -> None:
-        self.paths = paths
+        self.directory, self.paths = directory, paths
         self._filter_entry = None if paths is None else create_path_filter(Path(os.fsdecode(path)) for path in paths)
-        self._roots, self._directory, self._is_review = list_roots(roots), directory, is_review
+        self._roots, self._is_review = list_roots(roots), is_review
         self.exclusions = exclusion_store.load_exclusions(directory, [*itertools.filterfalse(is_redaction_line, lines)])
         self.key = load_key(directory, is_writable=not is_review)
         self.redactor, self.approved_keys = load_redactor(lines), load_approved_keys(directory)
@@ -113,17 +113,17 @@ class Selection:
         """With several roots, as from a shell's wildcard, a pattern can match a root itself."""
         real_parents = (os.path.realpath(root.parent) for root in self._roots)
         parents = [os.path.commonpath(list(real_parents))] if self._roots[1:] else []
-        walkers = (Walker(root, self.exclusions, self._directory, not self._is_review, parents) for root in self._roots)
+        walkers = (Walker(root, self.exclusions, self.directory, not self._is_review, parents) for root in self._roots)
         return call_in_access_thread(lambda: list(walkers))
 
     @functools.cached_property
     def _readings(self) -> Readings:
-        return exclusion_store.load_readings(self._directory)
+        return exclusion_store.load_readings(self.directory)
 
     @functools.cached_property
     def _texts(self) -> dict[tuple[Exclusion, int], ExcludedText]:
         _ = self._readings  # Another process can add a reading with its texts at any time.
-        texts = exclusion_store.load_texts(self._directory, self.exclusions, self.key)
+        texts = exclusion_store.load_texts(self.directory, self.exclusions, self.key)
         return {(text.exclusion, int(text.fingerprints[0])): text for text in texts}
 
     @functools.cached_property
@@ -260,7 +260,7 @@ class Selection:
         if unmatched := [exclusion for exclusion in self.exclusions if not exclusion.roots]:
             raise SparsemergeError(
                 f"{self._describe_unmatched(unmatched)}: in the command line, and in "
-                f"{self._directory / EXCLUSIONS_FILE_NAME} by putting `{LIFTED_PREFIX}` before the old line"
+                f"{self.directory / EXCLUSIONS_FILE_NAME} by putting `{LIFTED_PREFIX}` before the old line"
             )
 
     def check_new_patterns(self) -> None:
@@ -375,7 +375,7 @@ class Selection:
 
     def _save_exclusions(self, texts: Sequence[ExcludedText], readings: Readings) -> None:
         if self.exclusions and not self._is_review:
-            exclusion_store.save_exclusions(self._directory, self.exclusions, texts, readings, self.key)
+            exclusion_store.save_exclusions(self.directory, self.exclusions, texts, readings, self.key)
 
     def _describe_unmatched(self, exclusions: Iterable[Exclusion]) -> str:
         patterns, roots = ", ".join(sorted(map(str, exclusions))), ", ".join(map(storage.format_location, self._roots))

@@ -38,6 +38,7 @@ class _Listing(NamedTuple):
 
     objects: dict[str, tuple[int, int]]
     children: dict[str, set[tuple[bool, str]]]
+    invalid_paths: list[str]
 
     def add_object(self, path: str, item: dict[str, Any]) -> None:
         """`item` is an element of the response to ListObjectsV2."""
@@ -102,7 +103,7 @@ def update_objects(paths: Sequence[str]) -> None:
         _listings.pop("", None)  # It has the objects of a process that lists no root.
         for path, item in zip(paths, items, strict=True):
             for root in [root for root in _listings if root and f"{path}/".startswith(f"{root}/")] or [""]:
-                listing = _listings.setdefault(root, _Listing({}, collections.defaultdict(set)))
+                listing = _listings.setdefault(root, _Listing({}, collections.defaultdict(set), []))
                 listing.add_object(path, item) if item else listing.remove_object(path)
 
 
@@ -161,6 +162,11 @@ def list_directory(path: str) -> Iterator[tuple[bool, str, bool]]:
             yield is_directory(item.path) if item.is_symlink() else item.is_dir(), item.name, item.is_symlink()
 
 
+def list_invalid_paths(root: Path) -> list[str]:
+    """Returns the objects below `root` whose keys have //, . or .., which no path can stand for."""
+    return listing.invalid_paths if (listing := _listings.get(str(root))) else []
+
+
 def open_file(path: Path) -> IO[bytes]:
     """Returns a seekable file. For an object, it fails if that is replaced while it is read."""
     if not is_remote(path):
@@ -208,18 +214,16 @@ def _find_object(path: str) -> dict[str, Any] | None:
 
 
 def _list_objects(root: str) -> _Listing:
-    listing, invalid_keys = _Listing({}, collections.defaultdict(set)), []
+    listing = _Listing({}, collections.defaultdict(set), [])
     for path, item in _iterate_objects(f"{root}/"):
         if path.endswith("/"):  # The console creates an object for each directory.
             continue
-        if {"", ".", ".."}.isdisjoint((key := path.removeprefix(PATH_PREFIX)).split("/")):
+        if {"", ".", ".."}.isdisjoint(path.removeprefix(PATH_PREFIX).split("/")):
             listing.add_object(path, item)
         else:
-            invalid_keys.append(key)
+            listing.invalid_paths.append(path)
     if not listing.objects and (named_item := _find_object(root)):
         listing.add_object(root, named_item)
-    if invalid_keys and root not in _listings:
-        logger.warning("%d objects, such as %r, are skipped: a key has //, . or ..", len(invalid_keys), invalid_keys[0])
     return listing
 
 
