@@ -20,15 +20,15 @@ func newExportCommand() *cobra.Command {
 		Use:   "export DIRECTORY",
 		Short: "Write a version as a PEFT adapter directory",
 		Long: "Download a version, verify it against its signed manifest, and write a directory that\n" +
-			"PeftModel.from_pretrained loads. The default is the result of the run, or its best version while it\n" +
-			"is active. If the result is undecided, name a version. README.md in DIRECTORY describes it.",
+			"PeftModel.from_pretrained loads. The default is the result of the run or, while it is active, its best\n" +
+			"version if most members have confirmed that. Otherwise name a version. README.md in DIRECTORY describes it.",
 		Example: "  sparsemerge export adapter",
 		Args:    cobra.ExactArgs(1),
 		PreRun:  reduceHeapGrowth,
 	}
 	selector := addRunFlag(command)
 	version := command.Flags().Uint32("version", 0, "export this version, if it is still retained")
-	best := command.Flags().Bool("best", false, "export the newest version that most members found no worse than the earlier ones")
+	best := command.Flags().Bool("best", false, "export the best version, even if the members have evaluated only its preview")
 	last := command.Flags().Bool("last", false, "export the last version, even if the members have not accepted it")
 	force := command.Flags().Bool("force", false, "replace an adapter in DIRECTORY")
 	command.MarkFlagsMutuallyExclusive("version", "best", "last")
@@ -86,8 +86,8 @@ func waitForDecidedResult(ctx context.Context, cluster *operator.Operator, id pr
 	}
 	run, err := cluster.FindRun(ctx, id.String())
 	if err == nil && run.IsResultUndecided {
-		err = protocol.NewRefusal(protocol.CodeConflict, "the result of run %q is %s. Name a version: --version %d is no worse than the start, and --last is unverified",
-			run.Name, describeResult(run), run.ResultVersion)
+		err = protocol.NewRefusal(protocol.CodeConflict, "the result of run %q is %s. %s",
+			run.Name, describeResult(run), operator.DescribeVersionChoices(run.ResultVersion, run.UnconfirmedVersion))
 	}
 	return run, err
 }
@@ -98,6 +98,8 @@ func describeResult(run protocol.RunStatus) string {
 	switch {
 	case run.IsResultPending:
 		return fmt.Sprintf("pending, until most members have compared version %d with the start", run.Version)
+	case run.UnconfirmedVersion > 0 && !operator.HasEnded(run):
+		return fmt.Sprintf("undecided, because the run is %s, and members evaluate only previews until it finishes", run.State)
 	case run.IsResultUndecided:
 		return fmt.Sprintf("undecided, because too few members have compared version %d with the start", run.Version)
 	case run.ResultVersion == run.Version:
@@ -106,7 +108,9 @@ func describeResult(run protocol.RunStatus) string {
 	default:
 		description += fmt.Sprintf(", because the members have rejected version %d", run.Version)
 	}
-	if run.IsResultPublic {
+	if run.IsResultInherited {
+		description += "; it is unverified, because an earlier release selected it"
+	} else if run.IsResultPublic {
 		description += "; it is unverified on contracts, because a private run compares versions only on public text"
 	}
 	return description
@@ -114,8 +118,11 @@ func describeResult(run protocol.RunStatus) string {
 
 // describeBestVersion returns a further line of output unless the exported version is the last, and the best on held-out text.
 func describeBestVersion(run protocol.RunStatus, exported uint32) string {
-	if exported == run.ResultVersion && !run.IsResultUndecided && (exported != run.Version || run.IsResultPublic) {
+	if exported == run.ResultVersion && !run.IsResultUndecided && (exported != run.Version || run.IsResultPublic || run.IsResultInherited) {
 		return fmt.Sprintf("\nThe result is %s.", describeResult(run))
+	}
+	if exported > 0 && exported == run.UnconfirmedVersion {
+		return "\nIt is unverified, because too few members have evaluated its exact weights."
 	}
 	if run.BestVersion == nil || *run.BestVersion == exported {
 		return ""

@@ -124,8 +124,9 @@ func newRunContinueCommand() *cobra.Command {
 		Use:   "continue",
 		Short: "Start a new run from the result of a run",
 		Long: "Stop a run unless it has ended, and start a new one from its result. If that is undecided, it starts from the\n" +
-			"newest version that is known to be no worse than the run's start. The new run has the same settings and members,\n" +
-			"except those that are given. An experiment stays one. Trainers that run with --follow join it.",
+			"newest version that the members have confirmed, or asks for a version if the best one is unconfirmed.\n" +
+			"The new run has the same settings and members, except those that are given.\n" +
+			"An experiment stays one. Trainers that run with --follow join it.",
 		Example: "  sparsemerge run continue --rounds 40",
 		Args:    cobra.NoArgs,
 		PreRun:  reduceHeapGrowth,

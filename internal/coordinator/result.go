@@ -14,11 +14,13 @@ import (
 )
 
 const (
-	// minimumEvaluationTimeout bounds the wait for running trainers if the run's deadline is shorter, or they have never reported.
+	// minimumEvaluationTimeout bounds the wait for running trainers if the run's deadline is shorter.
 	minimumEvaluationTimeout = time.Minute
-	// evaluatorAbsenceDelay is how long a voter that evaluates may have no trainer. It outlasts a failover or a restart.
+	// evaluatorAbsenceDelay is how long a voter may have no trainer. It outlasts a failover or a restart.
 	evaluatorAbsenceDelay  = 15 * time.Second
 	evaluationPollInterval = 200 * time.Millisecond
+	// waitCommitInterval is the most that an outage adds to the wait for the votes, beyond its own duration.
+	waitCommitInterval = 2 * time.Second
 )
 
 // resultService selects the runs' results from the members' reports, and serves them.
@@ -47,19 +49,27 @@ func (r *resultService) recordSelections(ctx context.Context) (err error) {
 	return err
 }
 
+// handleCandidate first closes the nomination if that is due, because a voter asks for the candidates of a finished run only once.
 func (r *resultService) handleCandidate(call *apiCall) (any, error) {
-	var candidate protocol.Candidate
-	err := r.machine.readRun(call.run, func(run *round.Run) error {
-		var finalVersion *uint32
-		if run.Ending == protocol.RunFinished {
-			finalVersion = new(run.GetVersion())
+	for {
+		var candidate protocol.Candidate
+		var closure *round.RecordSelection
+		err := r.machine.readRun(call.run, func(run *round.Run) error {
+			if version, isMissing := run.FindCandidate(call.member); isMissing {
+				candidate.Version = &version
+			}
+			if policy.IsNominationClosing(run) {
+				closure = policy.PlanSelection(run)
+			}
+			return nil
+		})
+		if err != nil || closure == nil {
+			return candidate, err
 		}
-		if version, isMissing := run.GetComparison().FindMissingVersion(call.member, finalVersion); isMissing && !run.HasResult() {
-			candidate.Version = &version
+		if _, err := r.log.executeCommand(call.request.Context(), &round.Command{RecordSelection: closure}); err != nil {
+			return nil, err
 		}
-		return nil
-	})
-	return candidate, err
+	}
 }
 
 // handleResult starts the timeouts of a pending result at its first request. The wait outlasts the request, so that a
@@ -83,7 +93,7 @@ func (r *resultService) handleResult(call *apiCall) (any, error) {
 
 // isResultPending is also true for an undecided result that the leader is about to replace.
 func isResultPending(run *round.Run) bool {
-	return run.IsResultPending() || (!run.IsArchived && !run.HasResult() && policy.PlanSelection(run).Result != nil)
+	return run.IsResultPending() || (!run.IsArchived && !run.HasResult() && policy.PlanSelection(run).IsDecided)
 }
 
 func (r *resultService) readResult(id protocol.RunID) (result protocol.RunResult, err error) {
@@ -98,7 +108,8 @@ func (r *resultService) readResult(id protocol.RunID) (result protocol.RunResult
 // waitForResult returns once the result is not pending, and records it as undecided if no further vote is expected. It
 // fails if this replica has no quorum, and therefore does not know who is in contact.
 func (r *resultService) waitForResult(ctx context.Context, id protocol.RunID) error {
-	var wait evaluationWait
+	var wait round.VoteWait
+	var settingsRevision uint32
 	var experiment string
 	if err := r.machine.readRun(id, func(run *round.Run) error { experiment = run.Experiment; return nil }); err != nil {
 		return err
@@ -109,49 +120,50 @@ func (r *resultService) waitForResult(ctx context.Context, id protocol.RunID) er
 			return err
 		}
 		var isPending bool
-		var undecided *protocol.RunResult
+		var command *round.RecordSelection
 		r.machine.readState(func(state *round.State) {
 			run, _ := state.FindRun(id) // Runs are never deleted.
-			if isPending = isResultPending(run); isPending && wait.addPoll(time.Since(lastPoll), run, readiness) && policy.PlanSelection(run).Result == nil {
-				undecided = new(run.GetResult())
+			if isPending = isResultPending(run); !isPending {
+				return
+			}
+			if run.SettingsRevision != settingsRevision { // An extension has ended since the last poll.
+				wait, settingsRevision = round.VoteWait{}, run.SettingsRevision
+			}
+			isOver := advanceWait(&wait, time.Since(lastPoll), run, readiness)
+			if isOver || wait.Elapsed >= run.Evaluation.FinalVote.Wait.Elapsed+waitCommitInterval {
+				command = policy.PlanSelection(run)
+				command.Wait, command.IsUndecided = wait, isOver && !command.IsDecided
 			}
 		})
 		if lastPoll = time.Now(); !isPending {
 			return nil
 		}
-		if undecided != nil {
-			if _, err := r.log.executeCommand(ctx, &round.Command{RecordSelection: &round.RecordSelection{Run: id, Result: undecided}}); err != nil {
+		if command != nil {
+			if _, err := r.log.executeCommand(ctx, &round.Command{RecordSelection: command}); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-// evaluationWait decides how long the votes on a finished run are awaited. Its times are those that this replica has observed.
-type evaluationWait struct {
-	elapsed time.Duration
-	// lastAttached has the elapsed time at which each voter's trainer was last attached.
-	lastAttached map[uint32]time.Duration
-}
-
-// addPoll takes the time since the last poll and the members with a trainer, and returns whether the wait is over.
-func (w *evaluationWait) addPoll(interval time.Duration, run *round.Run, readiness map[uint32]protocol.Readiness) (isOver bool) {
-	if w.elapsed += min(interval, absenceDelay/2); w.lastAttached == nil { // A longer interval is a pause of this process.
-		w.lastAttached = map[uint32]time.Duration{}
-	}
-	isOver, reports := true, run.GetComparison()
+// advanceWait takes the time since the last poll and the members with a trainer, and returns whether the wait for the votes is over.
+func advanceWait(wait *round.VoteWait, interval time.Duration, run *round.Run, readiness map[uint32]protocol.Readiness) (isOver bool) {
+	committed, reports := run.Evaluation.FinalVote.Wait, run.GetComparison()
+	wait.Elapsed = max(wait.Elapsed+min(interval, absenceDelay/2), committed.Elapsed) // A longer interval is a pause of this process.
+	wait.LastExpected = max(wait.LastExpected, committed.LastExpected)
+	wait.IsExpired = wait.Elapsed >= max(minimumEvaluationTimeout, run.GetDeadline())+computeExactDownloadTime(run)
+	hasAllVotes := true
 	for member, report := range reports.Reports {
-		current, isAttached := readiness[member]
-		delay := evaluatorAbsenceDelay
-		if report.Scores == nil { // It may never evaluate, and a client without a readiness is always ready.
-			isAttached, delay = current == protocol.ReadinessPreparing && w.elapsed < minimumEvaluationTimeout, absenceDelay
+		if reports.HasVoted(member) {
+			continue
 		}
-		if isAttached {
-			w.lastAttached[member] = w.elapsed
+		hasAllVotes = false
+		// A client that states no readiness is always ready, and may never evaluate.
+		if current, isAttached := readiness[member]; current == protocol.ReadinessPreparing || (isAttached && report.Scores != nil) {
+			wait.LastExpected = wait.Elapsed
 		}
-		isOver = isOver && (reports.HasVoted(member, run.GetVersion()) || w.elapsed >= w.lastAttached[member]+delay)
 	}
-	return isOver || w.elapsed >= max(minimumEvaluationTimeout, run.GetDeadline())+computeExactDownloadTime(run)
+	return hasAllVotes || wait.IsExpired || wait.Elapsed >= wait.LastExpected+evaluatorAbsenceDelay
 }
 
 // computeExactDownloadTime returns what a voter on the slowest link needs to replace its previews: the last version, and the

@@ -60,6 +60,10 @@ func describeSelection(run protocol.RunStatus, version uint32) string {
 	switch {
 	case run.State != protocol.RunFinished || run.IsResultUndecided || version != run.ResultVersion:
 		return "The members have not selected this version as the run's result."
+	case version == 0 || run.TrainedRoundCount == 0:
+		return "This version is the run's start, and its result: the members have accepted no trained version."
+	case run.IsResultInherited:
+		return "This version is the run's result. An earlier release selected it, and no stored measurements confirm that."
 	case run.IsResultPublic:
 		return "This version is the run's result. The members compared versions only on a short public text, not on their data."
 	}

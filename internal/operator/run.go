@@ -207,7 +207,23 @@ func (o *Operator) selectSource(ctx context.Context, previous protocol.RunID, st
 	if start.Version != nil {
 		source = protocol.RunResult{Version: *start.Version, LastVersion: source.LastVersion}
 	}
+	if err == nil && source.UnconfirmedVersion > 0 { // The next run would end the vote, which can still confirm that training.
+		err = protocol.NewRefusal(protocol.CodeConflict, "the result is undecided, because too few members have evaluated the exact versions; their trainers can still do so. %s",
+			DescribeVersionChoices(source.Version, source.UnconfirmedVersion))
+	}
 	return source, err
+}
+
+// DescribeVersionChoices lists the flags that replace an undecided result with these fields.
+func DescribeVersionChoices(version, unconfirmedVersion uint32) string {
+	choices := "Name a version: "
+	if version == 0 || version != unconfirmedVersion {
+		choices += fmt.Sprintf("--version %d is no worse than the start, ", version)
+	}
+	if unconfirmedVersion > 0 {
+		choices += fmt.Sprintf("--version %d is the best but unverified, ", unconfirmedVersion)
+	}
+	return choices + "and --last is unverified"
 }
 
 func (o *Operator) createRunFromVersion(ctx context.Context, previous protocol.RunID, version uint32, objective string, request protocol.RunRequest) (protocol.RunID, error) {

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Any
 
 import huggingface_hub.constants
 
-from sparsemerge.errors import RevokedError, RunReplacedError, SparsemergeError
+from sparsemerge.errors import RevokedError, RunReplacedError, SparsemergeError, UndecidedResultError
 
 if TYPE_CHECKING:
     from sparsemerge.hugging_face import train
@@ -20,6 +20,7 @@ __all__ = [
     "Round",
     "RunReplacedError",
     "SparsemergeError",
+    "UndecidedResultError",
     "save_initial_adapter",
     "train",
 ]

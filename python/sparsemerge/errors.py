@@ -29,6 +29,10 @@ class RunReplacedBeforeTrainingError(RunReplacedError):
     """The run for which the model was prepared was replaced before its first task."""
 
 
+class UndecidedResultError(SparsemergeError):
+    """The run has finished, but too few members have voted, so the model holds no accepted version."""
+
+
 class RunDeclinedError(SparsemergeError):
     """The member's policy refuses the run. The message names the lines of member.toml that would accept it."""
 

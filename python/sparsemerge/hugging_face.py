@@ -18,7 +18,7 @@ from transformers import (
 )
 from transformers.trainer_utils import SaveStrategy
 
-from sparsemerge.errors import SparsemergeError
+from sparsemerge.errors import SparsemergeError, UndecidedResultError
 from sparsemerge.member import Member, Round
 from sparsemerge.training.data_position import RepeatingLoader
 from sparsemerge.training.models import keep_quantized_layers_differentiable
@@ -62,8 +62,8 @@ class _RoundCallback(TrainerCallback):
             control.should_training_stop = True
 
 
-def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "text", experiment: str = "") -> None:
-    """Trains in every round of the current run, and returns with the run's result in `trainer.model`.
+def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "text", experiment: str = "") -> int:
+    """Trains in every round of the current run, leaves the run's result in `trainer.model`, and returns its version.
 
     The run sets the learning rate and the number of steps. The Trainer keeps its optimizer state between rounds, and
     writes no checkpoints. If it has an `eval_dataset`, the loss of versions on it is reported to the operator.
@@ -73,6 +73,9 @@ def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "t
         member_directory: The directory that `sparsemerge member join` created.
         objective: The name of what the Trainer trains. The run must declare it.
         experiment: The name of an experiment, or empty for the production run.
+
+    Raises:
+        UndecidedResultError: Too few members have voted. Member.iterate_rounds says what the model then holds.
     """
     keep_quantized_layers_differentiable(trainer.model)
     # Outside Trainer.train, an evaluation would permanently round the model and the adapter to 16 bits.
@@ -98,7 +101,7 @@ def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "t
         rounds = member.iterate_rounds(trainer.model, tokenizer, evaluate, objective=objective, rewinds_data=True)
         callback = _RoundCallback(trainer, _iterate_learning_rates(rounds, record, member.run_directory))
         if callback.learning_rate is None:
-            return
+            return _get_result_version(member)
         trainer.add_callback(callback)
         cleanup.callback(trainer.remove_callback, callback)
         check_batch = functools.partial(check_labels, trainer.model, settings.objective and objective)
@@ -111,6 +114,16 @@ def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "t
                 f"a callback stopped the Trainer at step {trainer.state.global_step}, before the run finished, so "
                 "trainer.model is not a published version; remove the callback that sets should_training_stop"
             )
+        return _get_result_version(member)
+
+
+def _get_result_version(member: Member) -> int:
+    if member.result_version is None:
+        raise UndecidedResultError(
+            "the run's result is undecided, so trainer.model holds no version that the members have accepted; "
+            "most members must evaluate it, for which a Trainer needs an eval_dataset. Call train again once they have"
+        )
+    return member.result_version
 
 
 def _iterate_learning_rates(rounds: Iterator[Round], record: RunRecord, run_directory: Path) -> Iterator[float]:

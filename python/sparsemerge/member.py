@@ -142,7 +142,7 @@ class Member:
 
         Between the steps of a pipelined round, the weights move to each new version and keep their change so far.
         A body that raises or breaks submits nothing. When the run finishes, `model` holds `result_version`. If that
-        is None, it holds the best version so far or, if the loop evaluates nothing, the unverified last one.
+        is None, it holds the newest confirmed version or the start or, without `evaluate`, the unverified last one.
 
         Args:
             model: A PEFT model with the run's base model and adapter layout.

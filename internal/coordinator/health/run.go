@@ -24,7 +24,9 @@ func (r *Report) checkRun() {
 	}
 	if regression := run.LossRegression; regression != nil {
 		remedy := fmt.Sprintf("`sparsemerge run continue` starts a new run from version %d", run.ResultVersion)
-		if run.ResultVersion == run.Version {
+		if run.UnconfirmedVersion > 0 {
+			remedy = fmt.Sprintf("`sparsemerge run continue` starts a new run from version %d if the members confirm it", run.UnconfirmedVersion)
+		} else if run.ResultVersion == run.Version {
 			remedy = fmt.Sprintf("compare with `sparsemerge export DIRECTORY --version %d`", regression.ReferenceVersion)
 		}
 		if regression.CausedPause && run.State == protocol.RunPaused {

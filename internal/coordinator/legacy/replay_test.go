@@ -102,7 +102,7 @@ func replayLog(t *testing.T, path string) {
 	require.ElementsMatch(t, blobs, converted.ListBlobs())
 	for index, run := range converted.Runs {
 		result := run.GetResult()
-		require.False(t, result.IsUndecided)
+		require.False(t, result.IsUndecided && run.IsArchived)
 		require.True(t, result.Version == results[index] || result.IsLastUnconfirmed, "run %d has result %+v, expected version %d", index, result, results[index])
 	}
 	require.Len(t, converted.Members, memberCount)

@@ -1,34 +1,35 @@
 package policy
 
 import (
-	"slices"
-
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
 
-// PlanSelection returns the best version, the pause and the result that the reports on run support. It has no undecided
+// PlanSelection returns the selection, the pause and the result that the reports on run support. It has no undecided
 // result, which takes a timeout.
 func PlanSelection(run *round.Run) *round.RecordSelection {
-	selection, evaluation, reports := &round.RecordSelection{Run: run.ID}, &run.Evaluation, run.GetComparison()
-	candidates, lastVersion := []uint32{evaluation.StartVersion}, run.GetVersion()
-	for version := evaluation.FirstOpenVersion; version <= lastVersion; version++ {
-		candidates = append(candidates, version)
+	evaluation, reports, isFinished := &run.Evaluation, run.GetComparison(), run.Ending == protocol.RunFinished
+	command := &round.RecordSelection{Run: run.ID, Revision: evaluation.Revision, LastVersion: run.GetVersion(), ClosesNomination: IsNominationClosing(run)}
+	var candidates []uint32
+	for version := evaluation.FirstOpenVersion; version <= reports.LastVersion; version++ {
+		// Only exact scores compare the last weights of a finished run with the best version.
+		if !isFinished || (!evaluation.FinalVote.IsNominationClosed && version < reports.LastTrainedVersion) {
+			candidates = append(candidates, version)
+		}
 	}
-	// A voter asks for the best version once it has reported the last one. It would lack the exact score of a later nominee.
-	hasPreviewScore := func(version uint32) bool { return reports.HasScore(version, true) }
-	if run.Ending == protocol.RunFinished && reports.HasScore(lastVersion, false) {
-		candidates = slices.DeleteFunc(candidates, hasPreviewScore)
+	if reports.Selection = reports.UpdateSelection(candidates); isFinished {
+		reports.Selection, command.IsDecided = reports.SelectResult()
+	} else {
+		command.Pause = reports.FindPause(evaluation.LastPauseVersion)
 	}
-	if version, isSelected := reports.SelectBestVersion(candidates); isSelected {
-		selection.BestVersion, reports.BestVersion = &version, version
+	if evaluation.Selection != nil || reports.HasStartScores() {
+		command.Selection = &reports.Selection
 	}
-	if run.Ending != protocol.RunFinished {
-		selection.Pause = reports.FindPause(evaluation.LastPauseVersion)
-	} else if run.HasLastWeights(reports.BestVersion) && !hasPreviewScore(reports.BestVersion) {
-		selection.Result = &protocol.RunResult{Version: lastVersion, LastVersion: lastVersion}
-	} else if version, isDecided := reports.SelectResult(lastVersion); isDecided {
-		selection.Result = &protocol.RunResult{Version: version, LastVersion: lastVersion}
-	}
-	return selection
+	return command
+}
+
+// IsNominationClosing reports whether the next PlanSelection is the last that may nominate a version of run.
+func IsNominationClosing(run *round.Run) bool {
+	isOpen := run.Ending == protocol.RunFinished && !run.IsArchived && !run.HasResult() && !run.Evaluation.FinalVote.IsNominationClosed
+	return isOpen && run.GetComparison().HasLastScore()
 }

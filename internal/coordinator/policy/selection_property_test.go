@@ -68,11 +68,11 @@ func (s *votingRun) joinMember(isHostile bool) {
 func (s *votingRun) hasHonestMajority() bool {
 	honestCount := 0
 	for _, member := range s.members {
-		if _, isVoter := s.run.Evaluation.Voters[member.id]; isVoter && !member.isHostile && member.firstVersion+2*largestInterval < s.run.GetVersion() {
+		if s.run.Evaluation.Voters[member.id] && !member.isHostile && member.firstVersion+2*largestInterval < s.run.GetVersion() {
 			honestCount++
 		}
 	}
-	return 2*(honestCount-1) > len(s.run.Evaluation.Voters)
+	return 2*(honestCount-1) > len(s.run.GetComparison().Reports)
 }
 
 // changeMembers lets honest members join, leave or change their sample.
@@ -141,13 +141,9 @@ func (s *votingRun) trainRound() {
 
 // reportCandidates lets the members evaluate the earlier versions that the cluster asks for.
 func (s *votingRun) reportCandidates(members []*votingMember) {
-	var finalVersion *uint32
-	if s.run.Ending == protocol.RunFinished {
-		finalVersion = new(s.run.GetVersion())
-	}
 	for _, member := range members {
 		for range 2 {
-			if version, isMissing := s.run.GetComparison().FindMissingVersion(member.id, finalVersion); isMissing {
+			if version, isMissing := s.run.FindCandidate(member.id); isMissing {
 				s.reportVersion(member, version)
 			}
 		}

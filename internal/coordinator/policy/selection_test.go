@@ -95,7 +95,9 @@ func (e *evaluatedRun) stopRun() {
 }
 
 func (e *evaluatedRun) recordTimeout() {
-	e.state.ApplyCommand(&round.Command{RecordSelection: &round.RecordSelection{Result: new(e.run.GetResult())}})
+	command := policy.PlanSelection(e.run)
+	command.IsUndecided = !command.IsDecided
+	e.state.ApplyCommand(&round.Command{RecordSelection: command})
 }
 
 // requireResult ends the run. Its result must outlast the creation of the next run, and be downloadable.
@@ -176,7 +178,7 @@ func TestLossesOnDifferentSamplesAreNeverCompared(t *testing.T) {
 		e.publishVersion(false)
 		e.reportLoss(1, 41, lastLoss, 4)
 		for _, earlier := range []protocol.Evaluation{{Version: 40, Loss: 3.8}, {Version: 0, Loss: 4}} {
-			version, isMissing := e.run.GetComparison().FindMissingVersion(1, new(uint32(41)))
+			version, isMissing := e.run.FindCandidate(1)
 			require.True(t, isMissing)
 			require.Equal(t, earlier.Version, version)
 			_, err := e.run.PlanDownload(version, nil)
@@ -202,25 +204,22 @@ func TestReportsOfOneMemberAreBounded(t *testing.T) {
 	require.Len(t, e.run.Evaluation.Curve, 500)
 }
 
-func TestSilentTrainersVoteForSixteenMoreRoundsAndThoseThatAreAwayUntilTheyReturn(t *testing.T) {
-	for _, test := range []struct {
-		lastVersion         uint32
-		isAway, isUndecided bool
-	}{{17, false, true}, {18, false, false}, {17, true, true}, {18, true, true}} {
-		e, lastVersion, isUndecided := newEvaluatedRun(t, 8), test.lastVersion, test.isUndecided
+func TestAbsentMembersKeepTheirVotes(t *testing.T) {
+	for _, isAway := range []bool{false, true} {
+		e := newEvaluatedRun(t, 8)
 		e.trainVersions(2, computeHealthyLoss)
 		for member := uint32(5); member <= 8; member++ {
-			if e.markAbsent(member); test.isAway {
+			if e.markAbsent(member); isAway {
 				e.state.ApplyCommand(&round.Command{Withdraw: &round.Withdraw{Member: member, IsDecline: true, IsAway: true}})
 			}
 		}
-		e.trainVersions(lastVersion, func(member, version uint32) float64 {
+		e.trainVersions(40, func(member, version uint32) float64 {
 			if member > 4 {
 				return 0
 			}
 			return computeHealthyLoss(member, version)
 		})
-		e.requireResult(map[bool]uint32{true: 2, false: lastVersion}[isUndecided], isUndecided)
+		e.requireResult(2, true)
 	}
 }
 
@@ -239,9 +238,8 @@ func TestOutageGivesAMinorityNoMajority(t *testing.T) {
 	e.requireResult(2, true)
 }
 
-func TestMembersThatDoNotTrainHaveNoVote(t *testing.T) {
+func TestMembersThatHaveLeftTheRunHaveNoVote(t *testing.T) {
 	for name, removeMember := range map[string]func(e *evaluatedRun, member uint32){
-		"idle": func(e *evaluatedRun, member uint32) { e.markAbsent(member) },
 		"withdrawn": func(e *evaluatedRun, member uint32) {
 			e.state.ApplyCommand(&round.Command{Withdraw: &round.Withdraw{Member: member}})
 		},
@@ -337,7 +335,7 @@ func TestReferenceOfTheResultStaysAfterAVoterHasAskedForIt(t *testing.T) {
 	e.stopRun()
 	e.reportLoss(1, 3, 2.803, 3)
 	e.recordSelection()
-	candidate, isMissing := e.run.GetComparison().FindMissingVersion(1, new(uint32(3)))
+	candidate, isMissing := e.run.FindCandidate(1)
 	require.True(t, isMissing)
 	require.EqualValues(t, 1, candidate)
 	e.reportLoss(1, candidate, 2.802, 3) // The exact version is slightly worse than the next preview.

@@ -187,8 +187,8 @@ func (s *State) ApplyCommand(command *Command) Result {
 		return outcome.result
 	}
 	outcome.effect(func(record protocol.AuditRecord) { s.Audit.AppendRecord(record, command.Time) })
-	if command.ChangeMember != nil || command.Invite != nil || command.Screen != nil {
-		s.removeInactiveVoters()
+	if command.ChangeMember != nil || command.Invite != nil {
+		s.applyMemberStatesToVoters()
 	}
 	if command.IdempotencyKey != "" {
 		s.CommandCount++

@@ -81,7 +81,7 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 			Evaluation:   NewEvaluation(),
 		}
 		s.Runs = append(s.Runs, run)
-		s.addVoters(run)
+		s.AddVoters(run)
 		log(protocol.AuditRecord{
 			Event: protocol.EventRunCreated, Run: run.ID, Detail: run.Name, Subject: c.Subject, Settings: &c.Request.Settings,
 			IsExperiment: c.Request.IsExperiment, Members: c.Request.Members,

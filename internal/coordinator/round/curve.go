@@ -31,6 +31,7 @@ func (r *Run) appendPoints(points []protocol.LossPoint, limit uint32) []protocol
 	if len(reports) == 0 {
 		return points
 	}
+	voterCount := e.countVoters()
 	for version := e.FirstOpenVersion; version < limit; version++ {
 		var changes []float64
 		for _, report := range reports {
@@ -40,7 +41,7 @@ func (r *Run) appendPoints(points []protocol.LossPoint, limit uint32) []protocol
 		}
 		if len(changes) > 0 {
 			points = append(points, protocol.LossPoint{
-				Version: version, Change: computeCenter(changes), ReportCount: len(changes), Representative: 2*len(changes) >= len(e.Voters),
+				Version: version, Change: computeCenter(changes), ReportCount: len(changes), Representative: 2*len(changes) >= voterCount,
 			})
 		}
 	}

@@ -1,7 +1,7 @@
 package round
 
 import (
-	"maps"
+	"slices"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/comparison"
@@ -17,20 +17,25 @@ const (
 
 // Evaluation stores the members' reports on a run, and what RecordSelection has selected from them.
 type Evaluation struct {
+	// Voters is false for a member that is suspended or revoked.
 	Voters map[uint32]bool `json:"voters"`
 	// Reports has each member's scores on its newest sample, and SampleCounts the number of its samples.
 	Reports      map[uint32]comparison.Report `json:"reports"`
 	SampleCounts map[uint32]uint32            `json:"sample_counts"`
-	// Curve covers the versions below FirstOpenVersion. Of those, only the start and the best take further reports.
+	// Curve covers the versions below FirstOpenVersion. Of those, only the start, the best and the confirmed one take further reports.
 	Curve            []protocol.LossPoint `json:"curve"`
 	FirstOpenVersion uint32               `json:"first_open_version,omitzero"`
 	// StartVersion is 0, except in a run of an earlier release, which may have deleted that version.
-	StartVersion uint32  `json:"start_version,omitzero"`
-	BestVersion  *uint32 `json:"best_version,omitempty"`
+	StartVersion uint32 `json:"start_version,omitzero"`
+	// Selection is nil until most voters have evaluated the start.
+	Selection *comparison.Selection `json:"selection,omitempty"`
+	// Revision counts the changes of Voters and the selections, each of which outdates a planned RecordSelection.
+	Revision uint64 `json:"revision,omitzero"`
 	// LastPauseVersion is the version because of which the run last paused itself.
 	LastPauseVersion uint32 `json:"last_pause_version,omitzero"`
-	// Result is nil until it is recorded for a finished run. A run of an earlier release has one until it advances.
-	Result *protocol.RunResult `json:"result,omitempty"`
+	// Result is nil until it is recorded for a finished run.
+	Result    *protocol.RunResult `json:"result,omitempty"`
+	FinalVote FinalVote           `json:"final_vote,omitzero"`
 }
 
 // NewEvaluation returns an Evaluation without voters.
@@ -38,12 +43,18 @@ func NewEvaluation() Evaluation {
 	return Evaluation{Voters: map[uint32]bool{}, Reports: map[uint32]comparison.Report{}, SampleCounts: map[uint32]uint32{}}
 }
 
-// getFallbackVersion returns the newest version that is known to be no worse than the start.
-func (e *Evaluation) getFallbackVersion() uint32 {
-	if e.BestVersion != nil {
-		return *e.BestVersion
+// GetSelection returns Selection, or the start in its place.
+func (e *Evaluation) GetSelection() comparison.Selection {
+	if e.Selection != nil {
+		return *e.Selection
 	}
-	return e.StartVersion
+	return comparison.Selection{BestVersion: e.StartVersion, ConfirmedVersion: e.StartVersion}
+}
+
+// listPinnedVersions returns the versions that stay retained and take reports, however old they are.
+func (e *Evaluation) listPinnedVersions() []uint32 {
+	selection := e.GetSelection()
+	return []uint32{e.StartVersion, selection.BestVersion, selection.ConfirmedVersion}
 }
 
 // AddScore replaces the member's report if evaluation is of another sample.
@@ -55,47 +66,10 @@ func (e *Evaluation) AddScore(member uint32, evaluation protocol.Evaluation) {
 	e.Reports[member].Scores[evaluation.Version] = comparison.Score{Loss: evaluation.Loss, Degradation: evaluation.Degradation, IsPreview: evaluation.IsPreview}
 }
 
-// isTrainer reports whether member belongs to the voters. Until an update is saved all members do, so that the first to
-// start are no majority. An absent member stays for reportWindow rounds after its last saved update. One that is away
-// stays until it returns, or a minority that trains at night would select the result.
-func (r *Run) isTrainer(member *Member) bool {
-	participant := r.Participants[member.ID]
-	if member.State != protocol.MemberActive || !r.IncludesMember(member.ID) || (participant.IsWithdrawn && !participant.IsAway) {
-		return false
-	}
-	isRecent := participant.SavedCount > 0 && r.GetVersion() < participant.LastSavedRound+reportWindow
-	return r.TrainedRoundCount == 0 || isRecent || !participant.IsAbsent || participant.IsAway
-}
-
-func (s *State) addVoters(run *Run) {
-	for _, member := range s.Members {
-		if run.isTrainer(member) {
-			run.Evaluation.Voters[member.ID] = true
-		}
-	}
-}
-
-// removeInactiveVoters applies a suspension, a revocation or a new invitation at once, also to a finished run.
-func (s *State) removeInactiveVoters() {
-	for _, run := range s.ListCurrentRuns() {
-		for _, member := range s.Members {
-			if member.State != protocol.MemberActive {
-				delete(run.Evaluation.Voters, member.ID)
-				delete(run.Evaluation.Reports, member.ID)
-			}
-		}
-	}
-}
-
-// advanceEvaluation follows the publication of round. An empty round removes no voter, so an outage gives a minority no
-// majority, and a member that has withdrawn still votes on the last version that it has trained.
+// advanceEvaluation follows the publication of round.
 func (s *State) advanceEvaluation(run *Run, round *Round) {
-	run.Evaluation.Result = nil
-	s.addVoters(run)
-	maps.DeleteFunc(run.Evaluation.Voters, func(member uint32, _ bool) bool {
-		_, isSaved := round.Saved[member]
-		return len(round.Saved) > 0 && !isSaved && !run.isTrainer(s.GetMember(member))
-	})
+	s.AddVoters(run)
+	run.removeDepartedVoters(round)
 	window := min(reportWindow, run.Settings.VersionRetention) // An open version may become the best, so it must be retained.
 	run.closeVersions(max(run.GetVersion()+1, window) - window)
 }
@@ -103,9 +77,10 @@ func (s *State) advanceEvaluation(run *Run, round *Round) {
 // closeVersions moves the versions below limit to the curve.
 func (r *Run) closeVersions(limit uint32) {
 	e := &r.Evaluation
-	e.Curve, e.FirstOpenVersion = DownsampleCurve(r.appendPoints(e.Curve, limit), e.getFallbackVersion()), max(limit, e.FirstOpenVersion)
+	e.Curve, e.FirstOpenVersion = DownsampleCurve(r.appendPoints(e.Curve, limit), e.GetSelection().BestVersion), max(limit, e.FirstOpenVersion)
+	referenceVersions := append(e.listPinnedVersions(), e.LastPauseVersion)
 	for _, report := range e.Reports {
-		report.PruneScores(e.FirstOpenVersion, e.StartVersion, e.getFallbackVersion(), e.LastPauseVersion)
+		report.PruneScores(e.FirstOpenVersion, referenceVersions...)
 	}
 }
 
@@ -113,13 +88,30 @@ func (r *Run) closeVersions(limit uint32) {
 func (r *Run) GetComparison() comparison.Comparison {
 	e := &r.Evaluation
 	reports := make(map[uint32]comparison.Report, len(e.Voters))
-	for member := range e.Voters {
-		reports[member] = e.Reports[member]
+	for member, isVoter := range e.Voters {
+		if isVoter {
+			reports[member] = e.Reports[member]
+		}
 	}
-	return comparison.Comparison{Reports: reports, StartVersion: e.StartVersion, BestVersion: e.getFallbackVersion(), IsPrivate: r.Settings.Privacy.IsRequired()}
+	return comparison.Comparison{
+		Selection: e.GetSelection(), Reports: reports, IsPrivate: r.Settings.Privacy.IsRequired(),
+		StartVersion: e.StartVersion, LastTrainedVersion: r.findLastTrainedVersion(), LastVersion: r.GetVersion(),
+	}
 }
 
-// Evaluate stores a member's first evaluation, on one sample, of an open version, the start or the best version.
+// findLastTrainedVersion returns the oldest version that is known to have the weights of the newest.
+func (r *Run) findLastTrainedVersion() uint32 {
+	if r.TrainedRoundCount == 0 {
+		return 0
+	}
+	for version := r.GetVersion(); ; version-- {
+		if delta, isRetained := r.Retained.Deltas[version]; !isRetained || !delta.Digest.IsZero() {
+			return version
+		}
+	}
+}
+
+// Evaluate stores a member's first evaluation, on one sample, of an open or a pinned version.
 // That of a version replaces that of its preview.
 type Evaluate struct {
 	Run        protocol.RunID      `json:"run"`
@@ -143,7 +135,7 @@ func (c *Evaluate) computeDecision(s *State, _ *Command) (decision, error) {
 		earlier, isReported := report.Scores[score.Version]
 		isNew = !isReported || (earlier.IsPreview && !score.IsPreview)
 	}
-	if !isNew || (score.Version < e.FirstOpenVersion && score.Version != e.StartVersion && score.Version != e.getFallbackVersion()) {
+	if !isNew || (score.Version < e.FirstOpenVersion && !slices.Contains(e.listPinnedVersions(), score.Version)) {
 		return decision{}, nil
 	}
 	return newEffect(func(auditor) {
@@ -151,12 +143,11 @@ func (c *Evaluate) computeDecision(s *State, _ *Command) (decision, error) {
 		if score.TokenCount > 0 && !score.IsPublic {
 			run.changeParticipant(c.Member, func(participant *Participant) { participant.TokenCount = max(participant.TokenCount, score.TokenCount) })
 		}
-		if !e.Voters[c.Member] && run.Ending == "" { // The contacts of a finished run are not recorded.
-			s.addVoters(run)
+		if !e.Voters[c.Member] && !run.HasEnded() {
+			s.AddVoters(run)
 		}
-		// The other voters may be about to report too. Each can renew the wait for an undecided result only once.
-		if e.Voters[c.Member] && score.Version == run.GetVersion() && e.SampleCounts[c.Member] == 1 && !run.HasResult() {
-			e.Result = nil
+		if e.Voters[c.Member] && !score.IsPreview {
+			e.renewWait(c.Member)
 		}
 	}), nil
 }

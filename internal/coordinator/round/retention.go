@@ -56,7 +56,7 @@ func (r *Run) listBlobs() []digest.Digest {
 func (r *Run) retainRound(round *Round) {
 	version := r.GetVersion()
 	r.Retained.Payloads[version] = round.listRetainedUpdates()
-	r.Retained.ApplyRetention(version, r.Settings, r.Evaluation.StartVersion, r.Evaluation.getFallbackVersion())
+	r.Retained.ApplyRetention(version, r.Settings, r.Evaluation.listPinnedVersions()...)
 }
 
 // ApplyRetention drops what settings do not keep at version, except the pinned versions.
@@ -90,7 +90,7 @@ func (r *Run) archiveRun() {
 	clear(r.Participants)
 	clear(r.TaskRecords)
 	r.Screening = Screening{}
-	r.Retained.PruneVersions(r.GetVersion(), r.Evaluation.getFallbackVersion(), r.Evaluation.Result.Version)
+	r.Retained.PruneVersions(r.GetVersion(), r.Evaluation.GetSelection().BestVersion, r.Evaluation.Result.Version)
 }
 
 // FindCheckpoint returns the newest version up to limit that has a checkpoint.

@@ -175,7 +175,7 @@ func (r *Run) changeParticipant(member uint32, change func(participant *Particip
 }
 
 func (r *Run) markFinished(log auditor) {
-	r.Ending, r.Evaluation.Result = protocol.RunFinished, nil
+	r.Ending, r.Evaluation.Result, r.Evaluation.FinalVote = protocol.RunFinished, nil, FinalVote{}
 	log(protocol.AuditRecord{Event: protocol.EventRunFinished, Run: r.ID, Round: r.GetVersion()})
 }
 

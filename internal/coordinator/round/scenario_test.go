@@ -17,6 +17,7 @@ import (
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/comparison"
 	"sparsemerge/internal/learning/recipe"
 	"sparsemerge/internal/learning/screening"
 	"sparsemerge/internal/platform/config"
@@ -166,9 +167,13 @@ func (s *scenario) runStep() string {
 	case "control-run":
 		return s.applyCommand(round.Command{ControlRun: &round.ControlRun{Run: run.ID, Action: protocol.RunAction(s.getText("action", ""))}})
 	case "record-best":
-		return s.applyCommand(round.Command{RecordSelection: &round.RecordSelection{Run: run.ID, BestVersion: new(run.GetVersion())}})
+		return s.applyCommand(round.Command{RecordSelection: &round.RecordSelection{
+			Run: run.ID, Revision: run.Evaluation.Revision, Selection: &comparison.Selection{BestVersion: run.GetVersion(), ConfirmedVersion: run.GetVersion()},
+		}})
 	case "record-result":
-		return s.applyCommand(round.Command{RecordSelection: &round.RecordSelection{Run: run.ID, Result: new(run.GetResult())}})
+		return s.applyCommand(round.Command{RecordSelection: &round.RecordSelection{
+			Run: run.ID, Revision: run.Evaluation.Revision, LastVersion: run.GetVersion(), IsDecided: !run.GetResult().IsUndecided, IsUndecided: run.GetResult().IsUndecided,
+		}})
 	case "restore":
 		backup := s.encodeState()
 		if s.step.HasArg("empty-cluster") {

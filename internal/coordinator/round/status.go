@@ -76,8 +76,9 @@ func (s *State) getRunStatus(r *Run, elapsed time.Duration) protocol.RunStatus {
 	result := r.GetResult()
 	status.CurrentLoss, status.ResultVersion, status.IsLastUnconfirmed = FindCurrentLoss(status.Losses), result.Version, result.IsLastUnconfirmed
 	status.IsResultUndecided, status.IsResultPublic, status.IsResultPending = result.IsUndecided, result.IsPublic, result.IsUndecided && r.IsResultPending()
-	if best := r.Evaluation.BestVersion; best != nil && !status.Settings.Privacy.IsRequired() { // A short public text cannot rank versions.
-		status.BestVersion = new(*best)
+	status.IsResultInherited, status.UnconfirmedVersion = result.IsInherited, result.UnconfirmedVersion
+	if selection := r.Evaluation.Selection; selection != nil && !status.Settings.Privacy.IsRequired() { // A short public text cannot rank versions.
+		status.BestVersion = new(selection.BestVersion)
 	}
 	if rounds := slices.Collect(maps.Keys(r.Retained.Payloads)); len(rounds) > 0 {
 		status.OldestPayloadRound = slices.Min(rounds)

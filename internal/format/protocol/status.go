@@ -79,11 +79,13 @@ type RunStatus struct {
 	BestVersion        *uint32      `json:"best_version,omitempty"`
 	Round              *RoundStatus `json:"round,omitempty"`
 	LastPublication    *Publication `json:"last_publication,omitempty"`
-	// These four fields are those of the RunResult.
-	ResultVersion     uint32 `json:"result_version"`
-	IsResultUndecided bool   `json:"is_result_undecided,omitzero"`
-	IsResultPublic    bool   `json:"is_result_public,omitzero"`
-	IsLastUnconfirmed bool   `json:"is_last_unconfirmed,omitzero"`
+	// These six fields are those of the RunResult.
+	ResultVersion      uint32 `json:"result_version"`
+	IsResultUndecided  bool   `json:"is_result_undecided,omitzero"`
+	IsResultPublic     bool   `json:"is_result_public,omitzero"`
+	IsLastUnconfirmed  bool   `json:"is_last_unconfirmed,omitzero"`
+	IsResultInherited  bool   `json:"is_result_inherited,omitzero"`
+	UnconfirmedVersion uint32 `json:"unconfirmed_version,omitzero"`
 	// IsResultPending is true if IsResultUndecided is true only because the wait for the votes has not ended.
 	IsResultPending bool `json:"is_result_pending,omitzero"`
 	// MemberTasks summarizes the scores that members have reported.

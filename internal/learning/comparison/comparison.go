@@ -1,36 +1,41 @@
 // Package comparison selects a run's best version, its pauses and its result from the members' paired evaluations.
 //
-// A member compares only its own scores on one sample, and every share is of all voters, so a missing score is an
-// abstention. The functions are pure. Only their results are replicated, so a change to them affects no stored log.
+// A version other than the start is delivered only if most voters have reported exact scores, on one sample, that show it
+// no worse than the start. Previews only nominate, and a missing score is never an acceptance.
+//
+// The functions are pure. Only their results are replicated, so a change to them affects no stored log.
 package comparison
 
-import (
-	"slices"
-
-	"sparsemerge/internal/format/protocol"
-)
+import "sparsemerge/internal/format/protocol"
 
 // journal/paired-evaluation.md has the reasons for these constants.
 const (
 	// The result's loss may exceed the best version's by resultTolerance of the base loss, but at most by
 	// improvementTolerance of the best version's improvement over the base model.
 	resultTolerance, improvementTolerance = 0.004, 0.03
-	// A rise of more than these fractions of the base loss is a warning, or counts towards a pause.
-	warningTolerance, pauseTolerance = 0.01, 0.04
-	// publicTolerance is the lower bound of those tolerances on public text, whose noise all members share.
+	// publicTolerance is the lower bound of the tolerances on public text, whose noise all members share.
 	publicTolerance = 0.02
-	// pauseScoreCount is the number of a member's consecutive scores that must have risen for a pause.
-	pauseScoreCount = 3
 	// bestVersionLagLimit is the number of versions by which the best may lag before every voter is needed.
 	bestVersionLagLimit = 8
 )
 
+// Selection is the state of the search for a run's best version.
+type Selection struct {
+	// BestVersion is the newest nominee that is not refuted, or the start.
+	BestVersion uint32 `json:"best_version"`
+	// ConfirmedVersion is the newest nominee or result that most voters have accepted on exact scores, or the start.
+	ConfirmedVersion uint32 `json:"confirmed_version"`
+	// RefutedVersion is the newest that half of the voters have rejected on exact scores. No version up to it is nominated.
+	RefutedVersion uint32 `json:"refuted_version"`
+}
+
 // Comparison is the evidence on one run.
 type Comparison struct {
+	Selection
 	// Reports has an entry for each voter, which is zero if it has not reported.
 	Reports map[uint32]Report
-	// BestVersion is StartVersion until another version is selected.
-	StartVersion, BestVersion uint32
+	// Only empty rounds follow LastTrainedVersion, so all versions from it to LastVersion have the same weights.
+	StartVersion, LastTrainedVersion, LastVersion uint32
 	// IsPrivate makes losses on public text count. In another run, healthy training can raise them.
 	IsPrivate bool
 }
@@ -43,58 +48,93 @@ const (
 	voteReject
 )
 
+// scoreFinder returns a member's score of the weights of version.
+type scoreFinder func(report Report, version uint32) (Score, bool)
+
+func findAnyScore(report Report, version uint32) (Score, bool) {
+	score, isFound := report.Scores[version]
+	return score, isFound
+}
+
+func (c Comparison) findExactScore(report Report, version uint32) (Score, bool) {
+	if version < c.LastTrainedVersion {
+		score, isFound := report.Scores[version]
+		return score, isFound && !score.IsPreview
+	}
+	var newestVersion uint32
+	isFound := false
+	for equalVersion, score := range report.Scores {
+		if !score.IsPreview && equalVersion >= max(c.LastTrainedVersion, newestVersion) {
+			newestVersion, isFound = equalVersion, true
+		}
+	}
+	return report.Scores[newestVersion], isFound
+}
+
 func (c Comparison) hasRelevantLoss(report Report) bool {
 	return c.IsPrivate || !report.IsPublic
 }
 
-// isWorse reports whether version has a higher Degradation than reference, or a loss that is higher by more than tolerance.
-func (c Comparison) isWorse(report Report, version, reference uint32, tolerance float64) bool {
-	score, referenceScore := report.Scores[version], report.Scores[reference]
-	return score.Degradation > max(protocol.DegradationLimit, referenceScore.Degradation) ||
-		(c.hasRelevantLoss(report) && score.Loss > referenceScore.Loss+tolerance)
+// isWorse reports whether score has a higher Degradation than reference, or a loss that is higher by more than tolerance.
+func (c Comparison) isWorse(report Report, score, reference Score, tolerance float64) bool {
+	return score.Degradation > max(protocol.DegradationLimit, reference.Degradation) ||
+		(c.hasRelevantLoss(report) && score.Loss > reference.Loss+tolerance)
 }
 
-// castVote accepts version if it is no worse than the start, and within getTolerance of the best version.
-func (c Comparison) castVote(report Report, version uint32, getTolerance func(report Report, reference uint32) float64) vote {
-	_, hasVersion := report.Scores[version]
-	_, hasStart := report.Scores[c.StartVersion]
-	reference, hasReference := report.findReference(c.BestVersion)
+// compareWithStart accepts version if it is no worse than the start.
+func (c Comparison) compareWithStart(report Report, version uint32, findScore scoreFinder) vote {
+	score, hasScore := findScore(report, version)
+	start, hasStart := findScore(report, c.StartVersion)
 	switch {
-	case !hasVersion || !hasReference:
+	case !hasScore || !hasStart:
 		return voteMissing
-	case c.isWorse(report, version, reference, getTolerance(report, reference)), hasStart && c.isWorse(report, version, c.StartVersion, 0):
+	case c.isWorse(report, score, start, 0):
 		return voteReject
-	case hasStart && c.hasRelevantLoss(report):
-		return voteAccept
-	}
-	return voteMissing
-}
-
-// castResultVote is castVote on the scores of exact versions. The start has no preview.
-func (c Comparison) castResultVote(report Report, lastVersion uint32) vote {
-	if report.Scores[lastVersion].IsPreview || !report.hasExactReference(c.BestVersion) {
+	case !c.hasRelevantLoss(report):
 		return voteMissing
 	}
-	return c.castVote(report, lastVersion, getResultTolerance)
+	return voteAccept
 }
 
-// HasScore reports whether a voter has evaluated version itself or, with isPreview, only its preview.
-func (c Comparison) HasScore(version uint32, isPreview bool) bool {
-	for _, report := range c.Reports {
-		if score, isFound := report.Scores[version]; isFound && score.IsPreview == isPreview {
-			return true
-		}
+// compareWithBest accepts version if it is no worse than the start, and within getTolerance of a best version that is no worse either.
+func (c Comparison) compareWithBest(report Report, version uint32, findScore scoreFinder, getTolerance func(Report, Score) float64) vote {
+	if result := c.compareWithStart(report, version, findScore); result != voteAccept {
+		return result
 	}
-	return false
+	bestVote := c.compareWithStart(report, c.BestVersion, findScore)
+	if bestVote == voteMissing {
+		return voteMissing
+	}
+	score, _ := findScore(report, version)
+	if best, _ := findScore(report, c.BestVersion); bestVote == voteAccept && c.isWorse(report, score, best, getTolerance(report, best)) {
+		return voteReject
+	}
+	return voteAccept
 }
 
-func getZeroTolerance(Report, uint32) float64 { return 0 }
+func getZeroTolerance(Report, Score) float64 { return 0 }
 
-func getResultTolerance(report Report, reference uint32) float64 {
+func getResultTolerance(report Report, best Score) float64 {
 	if report.IsPublic {
 		return publicTolerance * report.BaseLoss
 	}
-	return min(resultTolerance*report.BaseLoss, improvementTolerance*max(0, report.BaseLoss-report.Scores[reference].Loss))
+	return min(resultTolerance*report.BaseLoss, improvementTolerance*max(0, report.BaseLoss-best.Loss))
+}
+
+// countVotes returns voteAccept if most voters accept, and voteReject if at least half reject. The two exclude each other,
+// and one holds once every voter has voted.
+func (c Comparison) countVotes(castVote func(Report) vote) vote {
+	var counts [voteReject + 1]int
+	for _, report := range c.Reports {
+		counts[castVote(report)]++
+	}
+	switch {
+	case 2*counts[voteAccept] > len(c.Reports):
+		return voteAccept
+	case counts[voteReject] > 0 && 2*counts[voteReject] >= len(c.Reports):
+		return voteReject
+	}
+	return voteMissing
 }
 
 // isMajority stops as soon as the answer is known, because the leader tests every open version after each burst of reports.
@@ -110,106 +150,126 @@ func (c Comparison) isMajority(isMatch func(Report) bool) bool {
 	return len(c.Reports) > 0
 }
 
-// SelectBestVersion takes candidates in ascending order, and makes each the best if most voters find it no worse than
-// the start and the best so far. isSelected is false if none is.
-func (c Comparison) SelectBestVersion(candidates []uint32) (bestVersion uint32, isSelected bool) {
+// VerifyVersion applies the package's rule to version. isRefuted is true if at least half of the voters find it worse than the start.
+func (c Comparison) VerifyVersion(version uint32) (isConfirmed, isRefuted bool) {
+	if min(version, c.LastTrainedVersion) <= c.StartVersion { // It has the weights of the start.
+		return true, false
+	}
+	outcome := c.countVotes(func(report Report) vote { return c.compareWithStart(report, version, c.findExactScore) })
+	return outcome == voteAccept, outcome == voteReject
+}
+
+// HasStartScores reports whether most voters have evaluated the start, without which no version can be the best.
+func (c Comparison) HasStartScores() bool {
+	return c.isMajority(func(report Report) bool {
+		return c.compareWithStart(report, c.StartVersion, findAnyScore) == voteAccept
+	})
+}
+
+// verifySelection applies the exact scores of the selected versions.
+func (c Comparison) verifySelection() Selection {
+	selection := c.Selection
+	if _, isRefuted := c.VerifyVersion(c.ConfirmedVersion); isRefuted {
+		selection.RefutedVersion, selection.ConfirmedVersion = max(c.RefutedVersion, c.ConfirmedVersion), c.StartVersion
+	}
+	if isConfirmed, isRefuted := c.VerifyVersion(c.BestVersion); isRefuted {
+		selection.RefutedVersion, selection.BestVersion = max(selection.RefutedVersion, c.BestVersion), selection.ConfirmedVersion
+	} else if isConfirmed {
+		selection.ConfirmedVersion = max(selection.ConfirmedVersion, c.BestVersion)
+	}
+	return selection
+}
+
+// UpdateSelection takes candidates in ascending order, and nominates each that most voters find no worse than the start and
+// the best so far, on scores of versions or of previews. It confirms or refutes each nominee on exact scores.
+func (c Comparison) UpdateSelection(candidates []uint32) Selection {
+	c.Selection = c.verifySelection()
 	for _, version := range candidates {
-		if version >= c.BestVersion && c.isMajority(func(report Report) bool { return c.castVote(report, version, getZeroTolerance) == voteAccept }) {
-			c.BestVersion, isSelected = version, true
+		isSupporter := func(report Report) bool {
+			return c.compareWithBest(report, version, findAnyScore, getZeroTolerance) == voteAccept
+		}
+		if version > max(c.BestVersion, c.ConfirmedVersion, c.RefutedVersion) && c.isMajority(isSupporter) {
+			c.BestVersion = version
+			c.Selection = c.verifySelection()
 		}
 	}
-	return c.BestVersion, isSelected
+	return c.Selection
 }
 
-// SelectResult returns lastVersion if most voters accept it, and BestVersion if at least half reject it. The two exclude
-// each other, and one holds once every voter has voted. Previews may have nominated BestVersion, so the start replaces it
-// if at least half find the version itself worse.
-func (c Comparison) SelectResult(lastVersion uint32) (version uint32, isDecided bool) {
-	counts, refutingCount := map[vote]int{}, 0
+// SelectResult follows UpdateSelection. The result is the last version if most voters accept it, and the best version if at
+// least half reject the last and most confirm the best. It becomes the ConfirmedVersion of selection.
+func (c Comparison) SelectResult() (selection Selection, isDecided bool) {
+	countLastVotes := func(getTolerance func(Report, Score) float64) vote {
+		return c.countVotes(func(report Report) vote {
+			return c.compareWithBest(report, c.LastVersion, c.findExactScore, getTolerance)
+		})
+	}
+	isBestConfirmed, _ := c.VerifyVersion(c.BestVersion)
+	selection = c.Selection
+	switch outcome := countLastVotes(getResultTolerance); {
+	case c.LastTrainedVersion <= c.StartVersion: // Nothing was trained, so every version is the start.
+	case outcome == voteAccept:
+		if selection.ConfirmedVersion = c.LastVersion; !isBestConfirmed || countLastVotes(getZeroTolerance) == voteAccept {
+			selection.BestVersion = c.LastVersion
+		}
+	case outcome == voteReject && isBestConfirmed:
+		selection.ConfirmedVersion = c.BestVersion
+	default:
+		return selection, false
+	}
+	return selection, true
+}
+
+// HasLastScore reports whether a voter has evaluated LastVersion itself, after which it asks for its candidates.
+func (c Comparison) HasLastScore() bool {
 	for _, report := range c.Reports {
-		counts[c.castResultVote(report, lastVersion)]++
-		best, hasBest := report.Scores[c.BestVersion]
-		if _, hasStart := report.Scores[c.StartVersion]; hasStart && hasBest && !best.IsPreview && c.isWorse(report, c.BestVersion, c.StartVersion, 0) {
-			refutingCount++
+		if score, isFound := report.Scores[c.LastVersion]; isFound && !score.IsPreview {
+			return true
 		}
 	}
-	if refutingCount > 0 && 2*refutingCount >= len(c.Reports) {
-		c.BestVersion = c.StartVersion
-	}
-	if 2*counts[voteAccept] > len(c.Reports) {
-		return lastVersion, true
-	}
-	return c.BestVersion, counts[voteReject] > 0 && 2*counts[voteReject] >= len(c.Reports)
+	return false
 }
 
-// HasVoted reports whether member has accepted or rejected lastVersion, or has abstained with a loss that does not count.
-func (c Comparison) HasVoted(member, lastVersion uint32) bool {
-	report := c.Reports[member]
-	_, hasVersion := report.Scores[lastVersion]
-	return (hasVersion && !c.hasRelevantLoss(report)) || c.castResultVote(report, lastVersion) != voteMissing
+// HasVoted reports whether member has every score that the result needs, or has abstained with a loss that does not count.
+func (c Comparison) HasVoted(member uint32) bool {
+	_, hasLast := c.findExactScore(c.Reports[member], c.LastVersion)
+	_, isMissing := c.FindFinalCandidate(member)
+	return hasLast && !isMissing
 }
 
-// FindMissingVersion returns a version of which member needs a score in order to vote. finalVersion is nil until the run
-// has finished. Before that, a download is worthwhile only while the voters that have such a score are no majority, or
-// do not advance the best version: hostile ones among them can reject every version.
-func (c Comparison) FindMissingVersion(member uint32, finalVersion *uint32) (version uint32, isMissing bool) {
+// FindFinalCandidate returns a version of a finished run of which member lacks the exact score.
+func (c Comparison) FindFinalCandidate(member uint32) (version uint32, isMissing bool) {
 	own := c.Reports[member]
 	if len(own.Scores) == 0 || !c.hasRelevantLoss(own) {
 		return 0, false
 	}
-	isVoteNeeded := finalVersion != nil || own.listNewestVersions(1)[0] > c.BestVersion+bestVersionLagLimit
-	for _, version := range []uint32{c.BestVersion, c.StartVersion} {
-		hasScore := func(report Report) bool { _, isFound := report.findReference(version); return isFound }
-		if !hasScore(own) && (isVoteNeeded || !c.isMajority(hasScore)) {
+	// The run can be extended and finish again during one evaluation, so the last version may be missing too.
+	versions := []uint32{c.BestVersion, c.StartVersion, c.LastVersion}
+	if c.compareWithStart(own, c.BestVersion, c.findExactScore) == voteReject { // It replaces a refuted best version.
+		versions = append(versions, c.ConfirmedVersion)
+	}
+	for _, version := range versions {
+		if _, isFound := c.findExactScore(own, version); !isFound {
 			return version, true
 		}
 	}
-	if finalVersion == nil {
+	return 0, false
+}
+
+// FindCandidate returns a version of an active run of which member needs a score in order to nominate another. A download
+// is worthwhile only while the voters that have that score are no majority, or do not advance the best version: hostile
+// ones among them can reject every version.
+func (c Comparison) FindCandidate(member uint32) (version uint32, isMissing bool) {
+	own := c.Reports[member]
+	if len(own.Scores) == 0 || !c.hasRelevantLoss(own) {
 		return 0, false
 	}
-	if !own.hasExactReference(c.BestVersion) {
-		return c.BestVersion, true
-	}
-	score, hasScore := own.Scores[*finalVersion] // The run can be extended and finish again during one evaluation.
-	return *finalVersion, !hasScore || score.IsPreview
-}
-
-// FindWarning returns nil unless the newest score of most voters is clearly worse than that of the best version.
-func (c Comparison) FindWarning() *protocol.LossRegression {
-	return c.findRegression(c.BestVersion, 1, warningTolerance)
-}
-
-// FindPause returns nil unless the newest pauseScoreCount scores of most voters are far worse than that of the best
-// version, or of lastPauseVersion if that is newer. A resumed run therefore pauses again only if it gets worse still.
-func (c Comparison) FindPause(lastPauseVersion uint32) *protocol.LossRegression {
-	return c.findRegression(max(c.BestVersion, lastPauseVersion), pauseScoreCount, pauseTolerance)
-}
-
-// findRegression returns the version and the rise that most voters have reached, so a minority can raise neither.
-func (c Comparison) findRegression(referenceVersion uint32, scoreCount int, tolerance float64) *protocol.LossRegression {
-	if c.IsPrivate {
-		tolerance = max(tolerance, publicTolerance)
-	}
-	var versions []uint32
-	var rises []float64
-	degradedCount := 0
-	for _, report := range c.Reports {
-		reference, hasReference := report.findReference(referenceVersion)
-		newest := report.listNewestVersions(scoreCount)
-		isUnchanged := func(version uint32) bool { return !c.isWorse(report, version, reference, tolerance*report.BaseLoss) }
-		if hasReference && newest[0] > referenceVersion && !slices.ContainsFunc(newest, isUnchanged) {
-			version := slices.Max(newest)
-			versions, rises = append(versions, version), append(rises, report.Scores[version].Loss-report.Scores[reference].Loss)
-			if report.Scores[version].Degradation > protocol.DegradationLimit {
-				degradedCount++
-			}
+	isLagging := own.listNewestVersions(1)[0] > c.BestVersion+bestVersionLagLimit
+	for _, version := range []uint32{c.BestVersion, c.StartVersion} {
+		hasScore := func(report Report) bool { _, isFound := report.Scores[version]; return isFound }
+		if !hasScore(own) && (isLagging || !c.isMajority(hasScore)) {
+			return version, true
 		}
 	}
-	index := len(versions) - 1 - len(c.Reports)/2
-	if index < 0 {
-		return nil
-	}
-	slices.Sort(versions)
-	slices.Sort(rises)
-	return &protocol.LossRegression{Version: versions[index], ReferenceVersion: referenceVersion, Increase: rises[index], IsDegraded: 2*degradedCount > len(c.Reports)}
+	return 0, false
 }

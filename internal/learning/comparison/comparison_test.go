@@ -19,7 +19,7 @@ const baseLoss = 2.6
 type losses map[uint32]float64
 
 func createComparison(bestVersion uint32, groups ...[]losses) Comparison {
-	c := Comparison{Reports: map[uint32]Report{}, BestVersion: bestVersion}
+	c := Comparison{Reports: map[uint32]Report{}, Selection: Selection{BestVersion: bestVersion}, LastTrainedVersion: 9, LastVersion: 9}
 	for index, memberLosses := range slices.Concat(groups...) {
 		c.Reports[uint32(index)] = Report{}
 		for version, loss := range memberLosses {
@@ -48,13 +48,14 @@ func (c Comparison) markPublic(memberCount uint32) {
 	}
 }
 
-// requireResult takes -1 for an undecided result. The last version is 9.
+// requireResult takes -1 for an undecided result.
 func requireResult(t *testing.T, expected int, c Comparison) {
 	t.Helper()
-	version, isDecided := c.SelectResult(9)
+	c.Selection = c.UpdateSelection(nil)
+	selection, isDecided := c.SelectResult()
 	require.Equal(t, expected >= 0, isDecided)
 	if isDecided {
-		require.EqualValues(t, expected, version)
+		require.EqualValues(t, expected, selection.ConfirmedVersion)
 	}
 }
 
@@ -64,23 +65,26 @@ func TestResultNeedsPairedScoresOfHalfOfTheVoters(t *testing.T) {
 		groups   [][]losses
 		expected int
 	}{
-		"a majority accepts":                    {[][]losses{repeatMember(3, better), repeatMember(2, worse)}, 9},
-		"a majority rejects":                    {[][]losses{repeatMember(2, better), repeatMember(3, worse)}, 5},
-		"a tie keeps the best":                  {[][]losses{repeatMember(2, better), repeatMember(2, worse)}, 5},
-		"half accept and half are silent":       {[][]losses{repeatMember(4, better), repeatMember(4, nil)}, -1},
-		"three of eight reject":                 {[][]losses{repeatMember(3, worse), repeatMember(5, nil)}, -1},
-		"two accept and one rejects of five":    {[][]losses{repeatMember(2, better), {worse}, repeatMember(2, nil)}, -1},
-		"one accepts and two reject of five":    {[][]losses{{better}, repeatMember(2, worse), repeatMember(2, nil)}, -1},
-		"nobody reports":                        {[][]losses{repeatMember(3, nil)}, -1},
-		"there are no voters":                   {nil, -1},
-		"nobody has evaluated the last version": {[][]losses{repeatMember(3, losses{0: 2.5, 5: 2.2, 8: 2.1})}, -1},
-		"most lack the start":                   {[][]losses{{better}, repeatMember(2, losses{5: 2.2, 9: 2.1})}, -1},
-		"a rejection does not need the start":   {[][]losses{{better}, repeatMember(2, losses{5: 2.2, 9: 2.4})}, 5},
-		"slow members have skipped the best":    {[][]losses{repeatMember(3, losses{0: 2.5, 4: 2.25, 9: 2.4})}, 5},
-		"a rise within the tolerance":           {[][]losses{{{0: 2.5, 5: 2.2, 9: 2.21}}}, 9},
-		"a rise beyond the tolerance":           {[][]losses{{{0: 2.5, 5: 2.2, 9: 2.211}}}, 5},
-		"a rise beyond 3% of a small gain":      {[][]losses{{{0: 2.6, 5: 2.5, 9: 2.504}}}, 5},
-		"no tolerance above the start":          {[][]losses{{{0: 2.2, 5: 2.2, 9: 2.201}}}, 5},
+		"a majority accepts":                          {[][]losses{repeatMember(3, better), repeatMember(2, worse)}, 9},
+		"a majority rejects":                          {[][]losses{repeatMember(2, better), repeatMember(3, worse)}, 5},
+		"a tie keeps the best":                        {[][]losses{repeatMember(2, better), repeatMember(2, worse)}, 5},
+		"half accept and half are silent":             {[][]losses{repeatMember(4, better), repeatMember(4, nil)}, -1},
+		"three of eight reject":                       {[][]losses{repeatMember(3, worse), repeatMember(5, nil)}, -1},
+		"two accept and one rejects of five":          {[][]losses{repeatMember(2, better), {worse}, repeatMember(2, nil)}, -1},
+		"one accepts and two reject of five":          {[][]losses{{better}, repeatMember(2, worse), repeatMember(2, nil)}, -1},
+		"nobody reports":                              {[][]losses{repeatMember(3, nil)}, -1},
+		"there are no voters":                         {nil, -1},
+		"nobody has evaluated the last version":       {[][]losses{repeatMember(3, losses{0: 2.5, 5: 2.2, 8: 2.1})}, -1},
+		"most lack the start":                         {[][]losses{{better}, repeatMember(2, losses{5: 2.2, 9: 2.1})}, -1},
+		"the best version needs the start too":        {[][]losses{{better}, repeatMember(2, losses{5: 2.2, 9: 2.4})}, -1},
+		"members that skipped the best do not accept": {[][]losses{repeatMember(3, losses{0: 2.5, 4: 2.45, 9: 2.4})}, -1},
+		"a rejection does not confirm the best":       {[][]losses{repeatMember(2, losses{0: 2.5, 9: 2.6}), {worse}}, -1},
+		"the last version replaces a refuted best":    {[][]losses{repeatMember(3, losses{0: 2.5, 5: 2.6, 9: 2.4})}, 9},
+		"the start replaces both":                     {[][]losses{repeatMember(3, losses{0: 2.5, 5: 2.6, 9: 2.55})}, 0},
+		"a rise within the tolerance":                 {[][]losses{{{0: 2.5, 5: 2.2, 9: 2.21}}}, 9},
+		"a rise beyond the tolerance":                 {[][]losses{{{0: 2.5, 5: 2.2, 9: 2.211}}}, 5},
+		"a rise beyond 3% of a small gain":            {[][]losses{{{0: 2.6, 5: 2.5, 9: 2.504}}}, 5},
+		"no tolerance above the start":                {[][]losses{{{0: 2.2, 5: 2.2, 9: 2.201}}}, 5},
 	} {
 		t.Run(name, func(t *testing.T) { requireResult(t, test.expected, createComparison(5, test.groups...)) })
 	}
@@ -88,10 +92,10 @@ func TestResultNeedsPairedScoresOfHalfOfTheVoters(t *testing.T) {
 
 func TestDamageBeforeTheFirstEvaluationOfMostMembersIsNotSelected(t *testing.T) {
 	c := createComparison(0, repeatMember(2, losses{0: 2.1, 8: 2.4, 9: 2.39}), repeatMember(3, losses{8: 2.4, 9: 2.39}))
-	_, isSelected := c.SelectBestVersion([]uint32{0, 8, 9})
-	require.False(t, isSelected)
+	require.Zero(t, c.UpdateSelection([]uint32{0, 8, 9}))
+	require.False(t, c.HasStartScores())
 	requireResult(t, -1, c)
-	version, isMissing := c.FindMissingVersion(4, new(uint32(9)))
+	version, isMissing := c.FindFinalCandidate(4)
 	require.True(t, isMissing)
 	c.addScore(4, version, Score{Loss: 2.1})
 	requireResult(t, 0, c)
@@ -100,17 +104,17 @@ func TestDamageBeforeTheFirstEvaluationOfMostMembersIsNotSelected(t *testing.T) 
 func TestMissingVersionsAreRequestedDuringARunOnlyIfMostVotersLackThemOrTheBestVersionLags(t *testing.T) {
 	complete, late := losses{0: 2.5, 5: 2.2}, losses{8: 2.1}
 	c := createComparison(5, []losses{late, nil}, repeatMember(3, complete))
-	_, isMissing := c.FindMissingVersion(0, nil)
+	_, isMissing := c.FindCandidate(0)
 	require.False(t, isMissing)
-	_, isMissing = c.FindMissingVersion(1, new(uint32(9)))
+	_, isMissing = c.FindFinalCandidate(1)
 	require.False(t, isMissing, "a member without a report does not evaluate")
 	c.addScore(0, 14, Score{Loss: 2})
-	_, isMissing = c.FindMissingVersion(0, nil)
+	_, isMissing = c.FindCandidate(0)
 	require.True(t, isMissing, "the members that have the scores have accepted none of 9 versions")
 
 	c = createComparison(5, repeatMember(3, late), repeatMember(2, complete))
 	var requested []uint32
-	for version, isMissing := c.FindMissingVersion(0, nil); isMissing; version, isMissing = c.FindMissingVersion(0, nil) {
+	for version, isMissing := c.FindCandidate(0); isMissing; version, isMissing = c.FindCandidate(0) {
 		requested = append(requested, version)
 		c.addScore(0, version, Score{Loss: 2.3})
 	}
@@ -143,25 +147,33 @@ func TestDamageOutweighsALowerLoss(t *testing.T) {
 				c.addScore(member, version, Score{Loss: 2, Degradation: test.damage})
 			}
 		}
-		bestVersion, _ := c.SelectBestVersion([]uint32{0, 7, 8, 9})
-		result, isDecided := c.SelectResult(9)
+		bestVersion := c.UpdateSelection([]uint32{0, 7, 8, 9}).BestVersion
+		result, isDecided := c.SelectResult()
 		require.True(t, isDecided)
-		require.Equal(t, []bool{test.isRejected, test.isRejected, test.isRejected}, []bool{bestVersion == 0, result == 0, c.FindPause(0) != nil}, "%+v", test)
+		require.Equal(t, []bool{test.isRejected, test.isRejected, test.isRejected}, []bool{bestVersion == 0, result.ConfirmedVersion == 0, c.FindPause(0) != nil}, "%+v", test)
 	}
 }
 
 // simulateRun follows a run that is resumed after each pause. getLoss returns false for a skipped version.
 func simulateRun(voterCount, versionCount uint32, getLoss func(member, version uint32) (float64, bool)) (c Comparison, pauses []uint32) {
 	c = createComparison(0, repeatMember(int(voterCount), nil))
+	const windowSize = 15
 	var lastPauseVersion uint32
+	var openVersions []uint32
 	for version := range versionCount {
+		c.LastTrainedVersion, c.LastVersion = version, version
 		for member := range voterCount {
 			if loss, isReported := getLoss(member, version); isReported {
 				c.addScore(member, version, Score{Loss: loss})
 			}
-			c.Reports[member].PruneScores(version, 0, c.BestVersion, lastPauseVersion)
+			if candidate, isMissing := c.FindCandidate(member); isMissing {
+				loss, _ := getLoss(member, candidate)
+				c.addScore(member, candidate, Score{Loss: loss})
+			}
+			c.Reports[member].PruneScores(max(version, windowSize)-windowSize, 0, c.BestVersion, lastPauseVersion)
 		}
-		c.BestVersion, _ = c.SelectBestVersion([]uint32{version})
+		openVersions = append(openVersions[max(0, len(openVersions)-windowSize):], version)
+		c.Selection = c.UpdateSelection(openVersions)
 		if pause := c.FindPause(lastPauseVersion); pause != nil {
 			pauses, lastPauseVersion = append(pauses, version), pause.Version
 		}
@@ -216,7 +228,7 @@ func TestMinorityNeitherSelectsNorHidesDamage(t *testing.T) {
 	for range 300 {
 		voterCount := 1 + random.Uint32N(12)
 		hostileCount, firstDamaged, slope := (voterCount-1)/2, 1+random.Uint32N(2*lastVersion), random.NormFloat64()/20
-		c, pauses := simulateRun(voterCount, lastVersion+1, func(member, version uint32) (float64, bool) {
+		getLoss := func(member, version uint32) (float64, bool) {
 			if member < hostileCount {
 				return baseLoss + slope*float64(version) + random.Float64()/10, version == 0 || random.IntN(4) > 0
 			}
@@ -225,15 +237,22 @@ func TestMinorityNeitherSelectsNorHidesDamage(t *testing.T) {
 				loss += 0.5
 			}
 			return loss, version%(1<<(member%3)) == 0
-		})
-		result, isDecided := c.SelectResult(lastVersion)
+		}
+		c, pauses := simulateRun(voterCount, lastVersion+1, getLoss)
+		for member := hostileCount; member < voterCount; member++ {
+			loss, _ := getLoss(member, c.BestVersion)
+			c.addScore(member, c.BestVersion, Score{Loss: loss})
+		}
+		selection, isDecided := c.SelectResult()
+		result := selection.ConfirmedVersion
 		require.True(t, isDecided)
 		require.Less(t, result, firstDamaged)
 		if firstDamaged > lastVersion {
 			require.EqualValues(t, lastVersion, result)
 			require.Empty(t, pauses)
 		} else {
-			require.GreaterOrEqual(t, result, (firstDamaged-1)/4*4, "every honest member has accepted that version")
+			// Members that skipped the best version get it only once it lags.
+			require.True(t, result >= (firstDamaged-1)/4*4 || result+bestVersionLagLimit >= lastVersion, "result %d, damage from %d", result, firstDamaged)
 			require.True(t, len(pauses) > 0 || firstDamaged > lastVersion-8)
 		}
 	}
@@ -252,18 +271,23 @@ func TestTheFullSizeRunWarnsAndDeliversAVersionBeforeItsRise(t *testing.T) {
 	c := createComparison(0, repeatMember(401, nil))
 	delete(c.Reports, 0) // Member ids start at 1.
 	for version, evaluations := range versions {
+		c.LastTrainedVersion, c.LastVersion = uint32(version), uint32(version)
 		for member, evaluation := range evaluations {
 			if c.Reports[member].Scores == nil {
 				c.Reports[member] = Report{BaseLoss: evaluation.BaseLoss, Scores: map[uint32]Score{}}
 			}
 			c.addScore(member, uint32(version), Score{Loss: evaluation.Loss})
 		}
-		c.BestVersion, _ = c.SelectBestVersion([]uint32{uint32(version)})
-		require.Equal(t, 17 <= version && version <= 19, c.FindWarning() != nil, "warning at version %d", version)
+		c.Selection = c.UpdateSelection([]uint32{uint32(version)})
+		require.Equal(t, version >= 17, c.FindWarning() != nil, "warning at version %d", version)
 	}
-	result, isDecided := c.SelectResult(20)
-	require.True(t, isDecided)
-	require.EqualValues(t, 13, result)
+	requireResult(t, -1, c)
+	for member, report := range c.Reports { // The others are asked for the start, which is the base model.
+		if _, hasStart := report.Scores[0]; !hasStart {
+			c.addScore(member, 0, Score{Loss: report.BaseLoss})
+		}
+	}
+	requireResult(t, 14, c)
 }
 
 func TestPreviewsNominateTheBestVersionButOnlyVersionsDecideTheResult(t *testing.T) {
@@ -276,13 +300,13 @@ func TestPreviewsNominateTheBestVersionButOnlyVersionsDecideTheResult(t *testing
 			c.addScore(member, 5, Score{Loss: 2.2, IsPreview: true})
 			c.addScore(member, 9, Score{Loss: 2.3, IsPreview: true})
 		}
-		c.BestVersion, _ = c.SelectBestVersion([]uint32{5, 9})
+		c.Selection = c.UpdateSelection([]uint32{5, 9})
+		require.Equal(t, Selection{BestVersion: 5}, c.Selection)
 		for _, version := range []uint32{5, 9} {
 			requireResult(t, -1, c)
-			require.True(t, c.HasScore(version, true))
 			for member := range uint32(3) {
-				require.False(t, c.HasVoted(member, 9))
-				missing, isMissing := c.FindMissingVersion(member, new(uint32(9)))
+				require.False(t, c.HasVoted(member))
+				missing, isMissing := c.FindFinalCandidate(member)
 				require.True(t, isMissing)
 				require.Equal(t, version, missing)
 				c.addScore(member, version, Score{Loss: losses{5: test.bestLoss, 9: test.lastLoss}[version]})

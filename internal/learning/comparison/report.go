@@ -30,7 +30,8 @@ func (r Report) MatchesSample(evaluation protocol.Evaluation) bool {
 	return r.Scores != nil && r.IsPublic == evaluation.IsPublic && math.Abs(evaluation.BaseLoss-r.BaseLoss) <= sampleTolerance*r.BaseLoss
 }
 
-// findReference returns the newest version up to limit that has a score. Slow members skip versions.
+// findReference returns the newest version up to limit that has a score. Slow members skip versions, and a rise above an
+// earlier one also shows a regression. It accepts no version.
 func (r Report) findReference(limit uint32) (reference uint32, isFound bool) {
 	if _, isFound := r.Scores[limit]; isFound {
 		return limit, true
@@ -41,12 +42,6 @@ func (r Report) findReference(limit uint32) (reference uint32, isFound bool) {
 		}
 	}
 	return reference, isFound
-}
-
-// hasExactReference reports whether the reference of limit exists, and is the score of a version and not of a preview.
-func (r Report) hasExactReference(limit uint32) bool {
-	reference, isFound := r.findReference(limit)
-	return isFound && !r.Scores[reference].IsPreview
 }
 
 // listNewestVersions returns the newest count versions that have a score, or all if there are fewer.

@@ -26,6 +26,7 @@ function createResultTile(run) {
   if (run.is_result_undecided) return createTile("Result", "Undecided", "too few members compared the last version with the start");
   const notes = [
     ...(run.result_version === run.version ? [] : ["the members did not accept the last version"]),
+    ...(run.is_result_inherited ? ["unverified: selected by an earlier release"] : []),
     ...(run.is_result_public ? ["unverified: chosen on public text"] : []),
   ];
   return notes.length > 0 ? createTile("Result", `Version ${run.result_version}`, notes.join("; ")) : [];

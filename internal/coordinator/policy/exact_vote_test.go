@@ -1,0 +1,130 @@
+package policy_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/coordinator/policy"
+	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/protocol"
+)
+
+// reportScores sends evaluation for each of members, and lets the leader select after each.
+func (e *evaluatedRun) reportScores(evaluation protocol.Evaluation, members ...uint32) {
+	evaluation.BaseLoss = 3
+	for _, member := range members {
+		e.state.ApplyCommand(&round.Command{Evaluate: &round.Evaluate{Member: member, Evaluation: evaluation}})
+		e.recordSelection()
+	}
+}
+
+var sevenMembers = []uint32{1, 2, 3, 4, 5, 6, 7}
+
+// nominateFirstVersion returns a run of 7 members, in which the previews of the first 4 have nominated version 1.
+func nominateFirstVersion(t *testing.T) *evaluatedRun {
+	e := newEvaluatedRun(t, 7)
+	e.reportScores(protocol.Evaluation{Loss: 3}, sevenMembers...)
+	e.publishVersion(false)
+	e.reportScores(protocol.Evaluation{Version: 1, Loss: 2, IsPreview: true}, 1, 2, 3, 4)
+	return e
+}
+
+func TestActiveRunDoesNotDeliverANominee(t *testing.T) {
+	e := nominateFirstVersion(t)
+	require.Equal(t, protocol.RunResult{LastVersion: 1, IsUndecided: true, UnconfirmedVersion: 1, IsLastUnconfirmed: true}, e.run.GetResult())
+	e.reportScores(protocol.Evaluation{Version: 1, Loss: 2}, 1, 2, 3, 4)
+	require.Equal(t, protocol.RunResult{Version: 1, LastVersion: 1}, e.run.GetResult())
+}
+
+func TestLastVersionWithTheWeightsOfTheNomineeNeedsAVote(t *testing.T) {
+	e := nominateFirstVersion(t)
+	e.stopRun()
+	e.reportScores(protocol.Evaluation{Version: 1, Loss: 2, Degradation: 1.5}, sevenMembers...)
+	e.requireResult(0, false)
+}
+
+func TestRejectionOfTheLastVersionDoesNotConfirmTheNominee(t *testing.T) {
+	for degradation, expectedVersion := range map[float64]uint32{0: 1, 1.5: 0} {
+		e := nominateFirstVersion(t)
+		e.publishVersion(false)
+		e.stopRun()
+		e.reportScores(protocol.Evaluation{Version: 2, Loss: 4}, sevenMembers...)
+		e.reportScores(protocol.Evaluation{Version: 1, Loss: 2, Degradation: degradation}, 1, 2, 3)
+		require.True(t, e.run.IsResultPending())
+		e.reportScores(protocol.Evaluation{Version: 1, Loss: 2, Degradation: degradation}, 7)
+		e.requireResult(expectedVersion, false)
+	}
+}
+
+func TestVotersThatSkippedTheBestVersionNeitherNominateNorAcceptAnother(t *testing.T) {
+	e := nominateFirstVersion(t)
+	e.publishVersion(false)
+	e.reportScores(protocol.Evaluation{Version: 2, Loss: 1, IsPreview: true}, 1)
+	e.reportScores(protocol.Evaluation{Version: 2, Loss: 2.9, IsPreview: true}, sevenMembers...)
+	e.stopRun()
+	e.reportScores(protocol.Evaluation{Version: 2, Loss: 1}, 1)
+	e.reportScores(protocol.Evaluation{Version: 2, Loss: 2.9}, sevenMembers...)
+	require.True(t, e.run.IsResultPending())
+	e.reportScores(protocol.Evaluation{Version: 1, Loss: 2}, sevenMembers...)
+	e.requireResult(1, false)
+}
+
+func TestRefutationOutlastsAnExtensionAndADelayedNomination(t *testing.T) {
+	e := nominateFirstVersion(t)
+	delayed := policy.PlanSelection(e.run)
+	e.run.Settings.Rounds = 2
+	e.publishVersion(false)
+	e.reportScores(protocol.Evaluation{Version: 2, Loss: 4}, sevenMembers...)
+	e.reportScores(protocol.Evaluation{Version: 1, Loss: 2, Degradation: 1.5}, 4, 5, 6, 7)
+	update := protocol.RunUpdate{Previous: e.run.Settings, Settings: e.run.Settings}
+	update.Settings.Rounds = 10
+	require.Nil(t, e.state.ApplyCommand(&round.Command{UpdateRun: &round.UpdateRun{Update: update}}).Refusal)
+	e.state.ApplyCommand(&round.Command{RecordSelection: delayed})
+	require.Equal(t, protocol.RunResult{LastVersion: 2, IsLastUnconfirmed: true}, e.run.GetResult())
+	require.Zero(t, e.run.Evaluation.Selection.BestVersion)
+}
+
+func TestReinvitedAndReinstatedMembersRemainVotersOfAFinishedRun(t *testing.T) {
+	e := nominateFirstVersion(t)
+	e.stopRun()
+	for _, name := range []string{"4", "5"} {
+		e.state.ApplyCommand(&round.Command{Invite: &round.Invite{Invitations: []protocol.InvitationRequest{{Name: name, Reinvite: true}}}})
+	}
+	for _, action := range []protocol.MemberAction{protocol.ActionSuspend, protocol.ActionReinstate} {
+		for _, name := range []string{"6", "7"} {
+			e.state.ApplyCommand(&round.Command{ChangeMember: &round.ChangeMember{Name: name, Action: action}})
+		}
+	}
+	e.reportScores(protocol.Evaluation{Version: 1, Loss: 2}, 1, 2, 3)
+	require.True(t, e.run.IsResultPending())
+	e.reportScores(protocol.Evaluation{Loss: 3}, 7)
+	e.reportScores(protocol.Evaluation{Version: 1, Loss: 2}, 7)
+	e.requireResult(1, false)
+}
+
+func TestDecisionIsDroppedIfAVoterIsSuspendedAfterItsPlanning(t *testing.T) {
+	e := nominateFirstVersion(t)
+	e.stopRun()
+	e.reportScores(protocol.Evaluation{Version: 1, Loss: 2}, 1, 2, 3)
+	e.reportLoss(4, 1, 2, 3)
+	decision := policy.PlanSelection(e.run)
+	require.True(t, decision.IsDecided)
+	e.state.ApplyCommand(&round.Command{ChangeMember: &round.ChangeMember{Name: "4", Action: protocol.ActionSuspend}})
+	e.state.ApplyCommand(&round.Command{RecordSelection: decision})
+	require.True(t, e.run.IsResultPending())
+}
+
+func TestReportsRenewOnlyWhatRemainsOfTheWait(t *testing.T) {
+	e := nominateFirstVersion(t)
+	e.stopRun()
+	for index, wait := range []round.VoteWait{{Elapsed: time.Minute}, {Elapsed: time.Hour, IsExpired: true}} {
+		command := policy.PlanSelection(e.run)
+		command.Wait, command.IsUndecided = wait, true
+		e.state.ApplyCommand(&round.Command{RecordSelection: command})
+		e.reportScores(protocol.Evaluation{Version: 1, Loss: 2}, uint32(index+1))
+		require.Equal(t, !wait.IsExpired, e.run.IsResultPending())
+		require.Equal(t, wait.Elapsed, e.run.Evaluation.FinalVote.Wait.Elapsed)
+	}
+}

@@ -1,0 +1,63 @@
+package round
+
+import "sparsemerge/internal/format/protocol"
+
+// hasDeparted reports whether member has itself left or declined the run. An absence, announced or not, is no departure:
+// the others would otherwise become a majority.
+func (r *Run) hasDeparted(member uint32) bool {
+	participant := r.Participants[member]
+	return participant.IsWithdrawn && !participant.IsAway
+}
+
+func isSuspendedOrRevoked(member *Member) bool {
+	return member.State == protocol.MemberSuspended || member.State == protocol.MemberRevoked || member.EnrolsSuspended
+}
+
+// AddVoters makes a voter of every enrolled member of run, which must not have ended. The vote of a suspended one is disabled.
+func (s *State) AddVoters(run *Run) {
+	e := &run.Evaluation
+	for _, member := range s.Members {
+		isEnrolled := member.State == protocol.MemberActive || member.State == protocol.MemberSuspended
+		if _, isListed := e.Voters[member.ID]; !isListed && isEnrolled && run.IncludesMember(member.ID) && !run.hasDeparted(member.ID) {
+			e.Voters[member.ID] = !isSuspendedOrRevoked(member)
+			e.Revision++
+		}
+	}
+}
+
+// removeDepartedVoters follows the publication of round. A member still votes on the last version that it has trained.
+func (r *Run) removeDepartedVoters(round *Round) {
+	for member := range r.Evaluation.Voters {
+		if _, isSaved := round.Saved[member]; len(round.Saved) > 0 && !isSaved && r.hasDeparted(member) {
+			delete(r.Evaluation.Voters, member)
+			r.Evaluation.Revision++
+		}
+	}
+}
+
+// applyMemberStatesToVoters applies a suspension, its end or a revocation at once, also to a finished run. A member with a
+// new invitation remains a voter, but loses the reports of its earlier key.
+func (s *State) applyMemberStatesToVoters() {
+	for _, run := range s.ListCurrentRuns() {
+		e := &run.Evaluation
+		for _, member := range s.Members {
+			if _, hasReport := e.Reports[member.ID]; hasReport && member.State != protocol.MemberActive {
+				delete(e.Reports, member.ID)
+				e.Revision++
+			}
+			if isVoter, isListed := e.Voters[member.ID]; isListed && isVoter == isSuspendedOrRevoked(member) {
+				e.Voters[member.ID] = !isVoter
+				e.Revision++
+			}
+		}
+	}
+}
+
+func (e *Evaluation) countVoters() (count int) {
+	for _, isVoter := range e.Voters {
+		if isVoter {
+			count++
+		}
+	}
+	return count
+}
