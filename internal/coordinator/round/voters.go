@@ -2,25 +2,23 @@ package round
 
 import "sparsemerge/internal/format/protocol"
 
-// hasDeparted reports whether member has itself left or declined the run. An absence, announced or not, is no departure:
+// hasDeparted reports whether member has left the run for good. An absence or a refusal is no departure, because
 // the others would otherwise become a majority.
 func (r *Run) hasDeparted(member uint32) bool {
 	participant := r.Participants[member]
-	return participant.IsWithdrawn && !participant.IsAway
+	return participant.IsWithdrawn && !participant.IsDeclining
 }
 
 func isSuspendedOrRevoked(member *Member) bool {
 	return member.State == protocol.MemberSuspended || member.State == protocol.MemberRevoked || member.EnrolsSuspended
 }
 
-// AddVoters makes a voter of every enrolled member of run, which must not have ended. The vote of a suspended one is disabled.
+// AddVoters makes a voter of every member of run, which must not have ended.
 func (s *State) AddVoters(run *Run) {
-	e := &run.Evaluation
-	for _, member := range s.Members {
-		isEnrolled := member.State == protocol.MemberActive || member.State == protocol.MemberSuspended
-		if _, isListed := e.Voters[member.ID]; !isListed && isEnrolled && run.IncludesMember(member.ID) && !run.hasDeparted(member.ID) {
-			e.Voters[member.ID] = !isSuspendedOrRevoked(member)
-			e.Revision++
+	for _, member := range s.ListRunMembers(run) {
+		if !run.Evaluation.Voters[member] {
+			run.Evaluation.Voters[member] = true
+			run.Evaluation.Revision++
 		}
 	}
 }
