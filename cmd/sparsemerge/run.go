@@ -172,24 +172,36 @@ func newRunContinueCommand() *cobra.Command {
 				return err
 			}
 		}
-		if isRepeated {
-			return printCreatedRun(ctx, command, cluster, created.ID, " in the previous attempt of this command,")
-		}
 		start := operator.StartChoice{IsLast: *last, Objective: *objective}
 		if command.Flags().Changed("version") {
 			start.Version = version
+		}
+		if isRepeated {
+			sourceRun, source, isSource, err := cluster.FindContinuedVersion(ctx, created.ID, start)
+			if err != nil {
+				return err
+			}
+			if isSource {
+				return printCreatedRun(ctx, command, cluster, created.ID, describeSource(sourceRun, source)+" in the previous attempt of this command,")
+			}
+			previous.ID = sourceRun // The refusal then names the run that the operator must stop first.
 		}
 		id, source, err := cluster.ContinueRun(ctx, previous.ID, start, request)
 		if err != nil {
 			return err
 		}
-		if source.IsUndecided {
-			slog.Warn("the result of the previous run is undecided, so the new run lacks its later training; to keep that, stop the new run and pass --run and --last",
-				"run", previous.ID, "version", source.Version, "last_version", source.LastVersion)
-		}
-		return printCreatedRun(ctx, command, cluster, id, fmt.Sprintf(" from version %d of run %s", source.Version, previous.ID))
+		return printCreatedRun(ctx, command, cluster, id, describeSource(previous.ID, source))
 	})
 	return command
+}
+
+// describeSource also warns if source is the fallback of an undecided result.
+func describeSource(previous protocol.RunID, source protocol.RunResult) string {
+	if source.IsUndecided {
+		slog.Warn("the result of the previous run is undecided, so the new run lacks its later training; to keep that, stop the new run and pass --run and --last",
+			"run", previous, "version", source.Version, "last_version", source.LastVersion)
+	}
+	return fmt.Sprintf(" from version %d of run %s", source.Version, previous)
 }
 
 // printCreatedRun describes run id once it has opened a round or waits for members. origin follows the run's name.

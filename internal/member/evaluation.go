@@ -121,7 +121,7 @@ func (e *evaluationReporter) checkDelivery(ctx context.Context) error {
 		return err
 	}
 	if e.isCanceled.Swap(false) {
-		e.store.trainer.recordRunRequest() // The result waits for the trainer until it repeats this request.
+		e.store.trainer.recordRunRequest("") // The result waits for the trainer until it repeats this request.
 		return protocol.NewRefusal(protocol.CodeUnavailable, "the last loss was not delivered; submit it again unless a contract was withdrawn, and repeat this request")
 	}
 	return nil

@@ -67,7 +67,7 @@ func (f *outageFixture) submitLoss() {
 func (f *outageFixture) requestResult() error {
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Hour)
 	defer cancel()
-	_, _, _, err := f.results.waitForResult(httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/result?run_id="+f.run.String(), nil))
+	_, _, err := f.results.waitForResult(httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/result?run_id="+f.run.String(), nil))
 	return err
 }
 

@@ -43,6 +43,8 @@ type trainerActivity struct {
 	profile                         trainerProfile
 	// previousTaskID is the parameter `after` of the last request for a task, unless one for the run has followed.
 	previousTaskID string
+	// previousRunID is the parameter `after` of the last request for the run.
+	previousRunID string
 	// readsFiles is false before the first request for a task.
 	readsFiles atomic.Bool
 }
@@ -56,10 +58,10 @@ func (t *trainerActivity) restoreActivity(run *runState) {
 	}
 }
 
-func (t *trainerActivity) recordRunRequest() {
+func (t *trainerActivity) recordRunRequest(previousRunID string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.isPreparing, t.previousTaskID, t.profile.HasStopped = true, "", false
+	t.isPreparing, t.previousTaskID, t.previousRunID, t.profile.HasStopped = true, "", previousRunID, false
 }
 
 func (t *trainerActivity) recordStop(cause string) {
@@ -78,14 +80,14 @@ func (t *trainerActivity) resetReadiness() {
 func (t *trainerActivity) recordPreviousTask(id string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.previousTaskID = id
+	t.previousTaskID, t.previousRunID = id, ""
 }
 
-// isPastTask reports whether the trainer waits for the successor of task, which may be nil.
-func (t *trainerActivity) isPastTask(task *Task) bool {
+// isPastTask reports whether the trainer waits for the successor of task, which may be nil, or of run.
+func (t *trainerActivity) isPastTask(task *Task, run protocol.RunID) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return task != nil && task.ID == t.previousTaskID
+	return (task != nil && task.ID == t.previousTaskID) || run.String() == t.previousRunID
 }
 
 func (t *trainerActivity) beginTaskRequest(mode TrainerMode) {
@@ -185,7 +187,7 @@ func (a *runAgent) getActivity() activity {
 	case isFinished && a.evaluations.pendingCount.Load() > 0:
 		return activity{readiness: protocol.ReadinessPreparing}
 	// The result, and so the next run, waits for a preparing trainer. One that is past the finished task does not evaluate.
-	case isFinished && a.store.trainer.isPastTask(a.tasks.finishedTask.Load()):
+	case isFinished && a.store.trainer.isPastTask(a.tasks.finishedTask.Load(), view.Run):
 		return activity{readiness: protocol.ReadinessIdle}
 	case readiness == protocol.ReadinessIdle || a.config.isOutsideWindow():
 		return activity{protocol.ReadinessIdle, cmp.Or(a.getAbsenceReason(), "no trainer is running")}

@@ -24,7 +24,9 @@ const (
 
 const (
 	// lastParameter requests the last version in place of the best one if the result is undecided.
-	lastParameter  = "last_if_undecided"
+	lastParameter = "last_if_undecided"
+	// heldParameter names a version that the trainer has, and of which it therefore needs no file.
+	heldParameter  = "held_version"
 	resultFileName = "result.f32"
 	// The trainer renames this directory: see python/sparsemerge/training/result_directory.py.
 	stagedAdapterName = "adapter.new"
@@ -33,7 +35,7 @@ const (
 // Result is the version that a finished run delivers. The local version remains the last one.
 type Result struct {
 	protocol.RunResult
-	// VersionPath holds Version. It is empty if the last finished task that the agent issued provides that version.
+	// VersionPath holds Version. It is empty if the request's heldParameter names that version.
 	VersionPath string `json:"version_path"`
 }
 
@@ -53,7 +55,7 @@ type adapterResult struct {
 type resultFetcher struct {
 	store       *runStore
 	evaluations *evaluationReporter
-	tasks       *taskIssuer
+	startPoints *startPointSource
 	cluster     *client.Client
 	resumable   *resumableDownloads
 	getActivity func() activity
@@ -64,7 +66,7 @@ type resultFetcher struct {
 
 // handleResult also serves a run that the agent has left, whose finished task the trainer may have missed.
 func (f *resultFetcher) handleResult(request *http.Request) (any, error) {
-	run, selected, isCurrentRun, err := f.waitForResult(request)
+	run, selected, err := f.waitForResult(request)
 	if err != nil {
 		return nil, err
 	}
@@ -72,22 +74,42 @@ func (f *resultFetcher) handleResult(request *http.Request) (any, error) {
 	if selected.IsUndecided && request.URL.Query().Has(lastParameter) {
 		selected.Version = selected.LastVersion
 	}
-	if task := f.tasks.finishedTask.Load(); isCurrentRun && task != nil && task.Run == run && task.Version == selected.Version {
+	if isVersionHeld(request, selected.Version) {
 		return Result{RunResult: selected}, nil
+	}
+	result := Result{RunResult: selected, VersionPath: filepath.Join(f.store.tensorDirectory, resultFileName)}
+	if local := f.findLocalVersion(run, selected.Version); local != nil {
+		defer local.releaseVectors()
+		return result, writeRecomputable(result.VersionPath, local.writeValues)
 	}
 	version, err := f.downloadResult(request.Context(), run, selected)
 	if err != nil {
 		return nil, convertMissingRun(run, err)
 	}
-	result := Result{RunResult: selected, VersionPath: filepath.Join(f.store.tensorDirectory, resultFileName)}
 	return result, writeRecomputableContent(result.VersionPath, weights.ViewBytes(version.Values))
+}
+
+func isVersionHeld(request *http.Request, version uint32) bool {
+	return request.URL.Query().Get(heldParameter) == strconv.FormatUint(uint64(version), 10)
+}
+
+// findLocalVersion returns nil unless the agent holds the exact version of run, and can read it.
+func (f *resultFetcher) findLocalVersion(run protocol.RunID, version uint32) *startPoint {
+	f.store.transitionMutex.Lock()
+	defer f.store.transitionMutex.Unlock()
+	current, local := &f.store.getState().Run, f.startPoints.versions.verified.Load()
+	if current.ID != run || local == nil || local != current.Version || local.Number != version || local.IsPreview {
+		return nil
+	}
+	start, _ := f.startPoints.createStartPoint(local, false) // A download replaces an unreadable file.
+	return start
 }
 
 // handleAdapter serves a trainer that has no model of the run.
 func (f *resultFetcher) handleAdapter(request *http.Request) (any, error) {
 	defer f.finalCandidate.Store(nil)
-	run, selected, _, err := f.waitForResult(request)
-	if err != nil || selected.IsUndecided || request.URL.Query().Get("held_version") == strconv.FormatUint(uint64(selected.Version), 10) {
+	run, selected, err := f.waitForResult(request)
+	if err != nil || selected.IsUndecided || isVersionHeld(request, selected.Version) {
 		return adapterResult{RunResult: selected}, err
 	}
 	version, err := f.downloadResult(request.Context(), run, selected)
@@ -104,23 +126,23 @@ func (f *resultFetcher) handleAdapter(request *http.Request) (any, error) {
 	return result, adapter.WriteVersion(durable.WriteWithDirectory, result.AdapterPath, version)
 }
 
-// waitForResult returns the result of the request's run, and whether that run is still the cluster's newest.
-func (f *resultFetcher) waitForResult(request *http.Request) (run protocol.RunID, selected protocol.RunResult, isCurrentRun bool, err error) {
+// waitForResult returns the result of the request's run.
+func (f *resultFetcher) waitForResult(request *http.Request) (run protocol.RunID, selected protocol.RunResult, err error) {
 	f.store.trainer.resetReadiness()
 	if run, err = parseRunID(request); err != nil {
-		return run, selected, false, err
+		return run, selected, err
 	}
 	if err := f.evaluations.checkDelivery(request.Context()); err != nil {
-		return run, selected, false, err
+		return run, selected, err
 	}
 	if selected, err = f.cluster.WaitForResult(request.Context(), run); err != nil {
-		return run, selected, false, convertMissingRun(run, err)
+		return run, selected, convertMissingRun(run, err)
 	}
 	view, err := f.cluster.PollView(request.Context(), "", f.getActivity().readiness)
 	if err != nil {
-		return run, selected, false, err
+		return run, selected, err
 	}
-	return run, selected, view.Run == run, checkResult(run, selected, view.View)
+	return run, selected, checkResult(run, selected, view.View)
 }
 
 func parseRunID(request *http.Request) (run protocol.RunID, err error) {
@@ -132,10 +154,7 @@ func parseRunID(request *http.Request) (run protocol.RunID, err error) {
 
 // checkResult takes a view that was requested after selected. Both reads are linearizable, so the view is not the older one.
 func checkResult(run protocol.RunID, selected protocol.RunResult, view protocol.View) error {
-	switch {
-	case view.Run.IsZero():
-		return convertMissingRun(run, protocol.NewRefusal(protocol.CodeNotFound, "the cluster has no run"))
-	case view.Run == run && (view.RunState != protocol.RunFinished || view.Version != selected.LastVersion):
+	if view.Run == run && (view.RunState != protocol.RunFinished || view.Version != selected.LastVersion) {
 		return protocol.NewRefusal(protocol.CodeConflict, "run %s is not finished or was extended; get a task", run)
 	}
 	return nil

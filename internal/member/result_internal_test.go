@@ -14,11 +14,11 @@ func TestResultIsRefusedUnlessItsRunIsFinishedOrReplaced(t *testing.T) {
 		view         protocol.View
 		expectedCode protocol.Code
 	}{
-		"finished": {protocol.View{Run: run, RunState: protocol.RunFinished, Version: 3}, ""},
-		"replaced": {protocol.View{Run: nextRun, RunState: protocol.RunRunning}, ""},
-		"running":  {protocol.View{Run: run, RunState: protocol.RunRunning, Version: 3}, protocol.CodeConflict},
-		"extended": {protocol.View{Run: run, RunState: protocol.RunFinished, Version: 5}, protocol.CodeConflict},
-		"restored": {protocol.View{RunState: protocol.RunNone}, protocol.CodeConflict},
+		"finished":                           {protocol.View{Run: run, RunState: protocol.RunFinished, Version: 3}, ""},
+		"replaced":                           {protocol.View{Run: nextRun, RunState: protocol.RunRunning}, ""},
+		"running":                            {protocol.View{Run: run, RunState: protocol.RunRunning, Version: 3}, protocol.CodeConflict},
+		"extended":                           {protocol.View{Run: run, RunState: protocol.RunFinished, Version: 5}, protocol.CodeConflict},
+		"replaced by a run of other members": {protocol.View{RunState: protocol.RunNone}, ""},
 	} {
 		require.Equal(t, test.expectedCode, protocol.GetCode(checkResult(run, protocol.RunResult{Version: 2, LastVersion: 3}, test.view)), name)
 	}

@@ -44,7 +44,7 @@ func (m *testMember) acceptLastVersion() {
 	}
 }
 
-func TestResultRefersOnlyToAFinishedTaskOfItsVersion(t *testing.T) {
+func TestResultHasAFileUnlessTheTrainerHoldsItsVersion(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	m := cluster.joinMember("firm", "")
@@ -68,6 +68,8 @@ func TestResultRefersOnlyToAFinishedTaskOfItsVersion(t *testing.T) {
 	m.acceptLastVersion()
 	result, err = m.trainer.GetResult(t.Context(), cluster.run)
 	require.NoError(t, err)
+	require.Equal(t, m.getManifest(2).Weights, weights.ComputeDigest(m.getPartitioning(), readVector(t, result.VersionPath)))
+	require.NoError(t, m.getJSON("/v1/result?held_version=2&run_id="+cluster.run.String(), &result))
 	require.Equal(t, member.Result{RunResult: protocol.RunResult{Version: 2, LastVersion: 2}}, result)
 }
 
@@ -124,6 +126,13 @@ func TestResultWaitsOnlyForATrainerThatMayEvaluate(t *testing.T) {
 	waitForReadiness(protocol.RunFinished, protocol.ReadinessPreparing)
 
 	task := m.waitForTask()
+	announcePreparation()
+	waitForReadiness(protocol.RunFinished, protocol.ReadinessPreparing)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { _, _ = m.trainer.GetRun(ctx, cluster.run) }()
+	waitForReadiness(protocol.RunFinished, protocol.ReadinessIdle)
+	cancel()
 	announcePreparation()
 	waitForReadiness(protocol.RunFinished, protocol.ReadinessPreparing)
 

@@ -89,7 +89,7 @@ func (a *agent) newRunAgent(store *runStore, retries *retryLoops, cluster *clien
 	r.updates = &updateScheduler{store: store, guard: guard, residuals: residuals, tasks: r.tasks, config: a.config, planner: planner, updateTimer: updateTimer}
 	r.uploads = &uploader{store: store, marks: marks, guard: guard, losses: r.losses, cluster: cluster, key: key, planner: planner, updateTimer: updateTimer}
 	r.evaluations = &evaluationReporter{store: store, guard: guard, cluster: cluster}
-	r.results = &resultFetcher{store: store, evaluations: r.evaluations, tasks: r.tasks, cluster: cluster, getActivity: r.getActivity}
+	r.results = &resultFetcher{store: store, evaluations: r.evaluations, startPoints: r.startPoints, cluster: cluster, getActivity: r.getActivity}
 	newDownloads := func(purpose string) *resumableDownloads {
 		return &resumableDownloads{cluster: cluster, progress: &r.downloads.progress, directory: filepath.Join(store.runDirectory, downloadsDirectoryName, purpose)}
 	}

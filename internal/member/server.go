@@ -173,7 +173,7 @@ func (a *runAgent) newHandler(ctx context.Context) http.Handler {
 		return a.getStatus(), nil
 	})
 	handlePoll(routeRun, func(request *http.Request, previousID string) (any, bool, error) {
-		a.store.trainer.recordRunRequest()
+		a.store.trainer.recordRunRequest(previousID)
 		a.store.changes.NotifySubscribers()
 		var run *RunDescription
 		var err error

@@ -72,3 +72,22 @@ func (o *Operator) FindUnconfirmedContinuation(ctx context.Context, experiment s
 	}
 	return &run, nil
 }
+
+// FindContinuedVersion returns the run that created has replaced, and its version that start names. isSource is false if
+// created has started from other weights.
+func (o *Operator) FindContinuedVersion(ctx context.Context, created protocol.RunID, start StartChoice) (previous protocol.RunID, source protocol.RunResult, isSource bool, err error) {
+	status, err := o.Client.GetRunStatus(ctx, created.String())
+	if err != nil || len(status.Runs) < 2 {
+		return previous, source, false, err
+	}
+	previous = status.Runs[len(status.Runs)-2].ID
+	if source, err = o.selectSource(ctx, previous, start); err != nil {
+		return previous, source, false, err
+	}
+	expected, _, err := o.Client.GetManifest(ctx, previous, source.Version)
+	if err != nil {
+		return previous, source, false, err
+	}
+	initial, _, err := o.Client.GetManifest(ctx, created, 0)
+	return previous, source, initial.Weights == expected.Weights, err
+}

@@ -105,6 +105,7 @@ def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "t
         trainer.add_callback(callback)
         cleanup.callback(trainer.remove_callback, callback)
         check_batch = functools.partial(check_labels, trainer.model, settings.objective and objective)
+        record.set_batch_size(trainer.args.train_batch_size * trainer.args.world_size)
         get_loader = trainer.get_train_dataloader
         trainer.get_train_dataloader = lambda: RepeatingLoader(get_loader(), record, check_batch)
         cleanup.callback(setattr, trainer, "get_train_dataloader", get_loader)

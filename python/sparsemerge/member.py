@@ -183,7 +183,7 @@ class Member:
         else:
             raise RunReplacedBeforeTrainingError
         with contextlib.ExitStack() as self._model_changes:
-            master_weights = MasterWeights(model)
+            master_weights = MasterWeights(model, layout.tensors)
             self._model_changes.enter_context(master_weights.store_in_float32())
             if self.coordinate_map:
                 self._model_changes.enter_context(self.coordinate_map.attach_to_model(model, layout))
@@ -205,9 +205,9 @@ class Member:
             rounds.coordinate_map = self.coordinate_map
             self.losses, self.result_version = evaluator.losses, None
             yield from self._iterate_until_result(rounds, layout, last_if_undecided=not evaluator.has_sample)
-            map_tensor = (self.coordinate_map or CoordinateMap({})).map_tensor
+            export_tensor = (self.coordinate_map or CoordinateMap({})).export_tensor
             self.final_tensors = {
-                name: map_tensor(name, tensor.detach()).to("cpu", copy=True)
+                name: export_tensor(name, tensor).to("cpu", copy=True)
                 for name, tensor in zip(layout.names, layout.tensors, strict=True)
             }
         assert self.final_task
@@ -239,7 +239,7 @@ class Member:
 
     def _load_result(self, rounds: RoundLoop, layout: AdapterLayout, last_if_undecided: bool) -> None:
         """Loads the run's result. Raises ObsoleteTaskError if it has none, or one that the loop must fetch."""
-        result = self._agent.wait_for_result(rounds.task.run_id, last_if_undecided)
+        result = self._agent.wait_for_result(rounds.task.run_id, last_if_undecided, rounds.final_version)
         if result["version_path"]:
             layout.load_values(tensor_files.map_tensor(Path(result["version_path"]), layout.parameter_count))
         elif result["version"] != rounds.final_version:

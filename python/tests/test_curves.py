@@ -16,3 +16,14 @@ def test_point_count_has_a_limit_for_any_number_of_rounds(tmp_path, monkeypatch)
     points = EventAccumulator(str(tmp_path / "tensorboard/run")).Reload().Scalars("train/loss")
     assert [point.step for point in points[:66]] == [*range(1, 65), 68, 72]
     assert len(points) <= 96
+
+
+def test_each_loss_is_written_once_also_that_of_an_earlier_version(tmp_path):
+    member = SimpleNamespace(run_directory=tmp_path, losses={})
+    curves = contract_training._Curves(member, "run")
+    for losses in ({4: 1, 5: 1}, {}, {0: 1, 5: 2, 6: 1}):
+        member.losses |= losses
+        curves.add_round(1)
+    curves.close()
+    accumulator = EventAccumulator(str(tmp_path / "tensorboard/run"), purge_orphaned_data=False)
+    assert [point.step for point in accumulator.Reload().Scalars("held_out/loss")] == [4, 5, 0, 6]

@@ -118,6 +118,13 @@ def test_long_record_keeps_its_whole_prompt_or_is_skipped_with_a_warning(tokeniz
     assert "'a.jsonl' are skipped" in caplog.text
 
 
+def test_skipped_records_count_towards_a_pass(tokenizer):
+    records = [{"prompt": "Who pays?" * count, "completion": " The Buyer."} for count in (200, 200, 1)]
+    encoder = ExampleEncoder(tokenizer, 128)
+    assert len(list(encoder.iterate_examples(records, random.Random(0)))) == 1
+    assert encoder.passage_count == len(records)
+
+
 def test_response_with_weight_0_is_context_but_no_target(tokenizer):
     inputs, targets = decode_example(
         tokenizer, {"messages": [*MESSAGES[:2], MESSAGES[2] | {"weight": 0}, *MESSAGES[3:]]}

@@ -44,7 +44,7 @@ def test_trainer_takes_part_in_every_round(consortium, base_directory, tmp_path,
     arguments = create_arguments(tmp_path, learning_rate=0)  # The run sets the rate.
     trainer = Trainer(model, arguments, train_dataset=ROWS, eval_dataset=ROWS)
 
-    sparsemerge.train(trainer, member_directory=member_directory)
+    assert sparsemerge.train(trainer, member_directory=member_directory) == 3
 
     assert trainer.state.global_step == 3 * 4
     assert trainer.optimizer.param_groups[0]["betas"] == ROUND_ADAM_BETAS
@@ -54,7 +54,7 @@ def test_trainer_takes_part_in_every_round(consortium, base_directory, tmp_path,
     assert len(consortium.get_run()["losses"]) == 4
 
     restarted = Trainer(create_model(base_directory), arguments, train_dataset=ROWS)
-    sparsemerge.train(restarted, member_directory=member_directory)
+    assert sparsemerge.train(restarted, member_directory=member_directory) == 3
     assert compute_loss(restarted.model) == compute_loss(model)
 
 
@@ -91,7 +91,8 @@ def test_model_init_trains_and_logs_the_rate_in_use(consortium, base_directory, 
     trainer = Trainer(
         args=arguments, model_init=lambda: create_model(base_directory), train_dataset=ROWS, callbacks=[RateRecorder]
     )
-    sparsemerge.train(trainer, member_directory=member_directory)
+    with pytest.raises(sparsemerge.UndecidedResultError, match="needs an eval_dataset"):
+        sparsemerge.train(trainer, member_directory=member_directory)
 
     assert [entry["learning_rate"] for entry in trainer.state.log_history if "loss" in entry] == used_rates
     assert len(used_rates) == 12 and max(used_rates) < 1
@@ -117,9 +118,30 @@ def test_restart_continues_the_epoch_and_the_data_repeats(consortium, base_direc
 
     with pytest.raises(sparsemerge.SparsemergeError, match="a callback stopped the Trainer at step 4"):
         run_trainer(StopCallback)
-    run_trainer()
+    with pytest.raises(sparsemerge.UndecidedResultError):
+        run_trainer()
 
     assert sorted(row_indices[:10]) == sorted(row_indices[10:]) == list(range(10))
+
+
+@pytest.mark.parametrize("batch_sizes", [(1, 2), (2, 1)])
+def test_restart_with_another_batch_size_continues_at_the_same_row(consortium, base_directory, tmp_path, batch_sizes):
+    member_directory = start_run(consortium, create_model(base_directory), base_directory, rounds=5)
+    row_indices = []
+
+    class RecordingTrainer(Trainer):
+        def training_step(self, model, inputs, *arguments):
+            row_indices.extend(inputs["input_ids"][:, 0].tolist())
+            return super().training_step(model, inputs, *arguments)
+
+    for batch_size in batch_sizes:
+        arguments = create_arguments(tmp_path, per_device_train_batch_size=batch_size)
+        model = create_model(base_directory)
+        trainer = RecordingTrainer(model, arguments, train_dataset=NUMBERED_ROWS, callbacks=[StopCallback])
+        with pytest.raises(sparsemerge.SparsemergeError, match="a callback stopped the Trainer at step 4"):
+            sparsemerge.train(trainer, member_directory=member_directory)
+
+    assert sorted(row_indices[:10]) == list(range(10))
 
 
 def test_stored_position_excludes_a_standby_round_until_its_change_is_submitted(tmp_path):
@@ -146,7 +168,8 @@ def test_labels_must_match_the_objective(consortium, base_directory, tmp_path):
         run_trainer(ROWS, objective="completion")
     with pytest.raises(sparsemerge.SparsemergeError, match="train_dataset yields no batch in epoch 1"):
         run_trainer(Stream(iter(masked_rows)), objective="completion")
-    run_trainer(masked_rows, objective="completion")
+    with pytest.raises(sparsemerge.UndecidedResultError):
+        run_trainer(masked_rows, objective="completion")
     assert consortium.get_run()["version"] == 1
 
 

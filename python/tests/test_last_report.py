@@ -31,7 +31,7 @@ def reported(consortium, monkeypatch):
 def test_each_request_for_the_result_follows_the_last_loss(reported):
     reported.agent.wait_for_result("run")
     report = mock.call.report_evaluation(mock.sentinel.task, 2.0, 3.0, False, 0)
-    assert reported.requests.mock_calls == 2 * [report, mock.call.get_result("run", False)]
+    assert reported.requests.mock_calls == 2 * [report, mock.call.get_result("run", False, None)]
 
 
 @pytest.mark.parametrize("file_name", ["discard-residual", "exclusions.txt"])

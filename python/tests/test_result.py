@@ -53,9 +53,11 @@ def test_member_that_misses_the_finished_task_of_an_unevaluated_run_gets_the_las
     consortium, base_directory, local_steps
 ):
     model = create_model(base_directory)
-    member_directory = start_run(consortium, model, base_directory, rounds=9, local_steps=local_steps)
+    member_directory = start_run(
+        consortium, model, base_directory, rounds=9, local_steps=local_steps, deadline_seconds=60
+    )
     optimizer = torch.optim.SGD([parameter for parameter in model.parameters() if parameter.requires_grad], 0.05)
-    next_run = None
+    next_run = None  # Its creation waits for this trainer's vote until deadline_seconds.
 
     with sparsemerge.Member(member_directory) as member:
         for current_round in member.iterate_rounds(model):

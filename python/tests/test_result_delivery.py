@@ -23,7 +23,7 @@ def test_permanently_refused_result_ends_the_loop_with_its_cause(consortium, bas
     consortium.run_command("run", "stop")
     requested_runs = []
 
-    def refuse_result(agent, run_id, last_if_undecided):
+    def refuse_result(agent, run_id, *options):
         requested_runs.append(run_id)
         assert len(requested_runs) < 10, "the request is repeated without end"
         raise ObsoleteTaskError("version 0 is gone")

@@ -80,6 +80,21 @@ def test_restart_delivers_the_replaced_run_and_only_a_new_start_joins_the_next(
     check_result(archived_directory, export_directory)
 
 
+def test_restart_delivers_the_result_if_the_next_run_omits_the_member(
+    consortium, adapter_directory, contracts_directory
+):
+    directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=2)
+    target, crash = ("training.shared_agent", "SharedAgent.wait_for_result"), "def interrupt(*arguments): os._exit(9)"
+    assert start_patched_trainer(consortium, contracts_directory, *target, crash).wait(TIMEOUT_SECONDS) == 9
+    export_directory = consortium.export_adapter()
+    consortium.enroll_member("other")
+    consortium.run_command("run", "continue", "--members=other")
+
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 0
+    check_result(directory / "adapter", export_directory)
+
+
 def test_restart_keeps_the_adapter_if_the_replaced_run_is_undecided(consortium, adapter_directory, contracts_directory):
     directory = consortium.enroll_member("firm")
     consortium.create_run(adapter_directory, rounds=1)
@@ -157,7 +172,7 @@ def test_withdrawal_does_not_move_the_trainer_to_the_next_run(consortium, adapte
     consortium.create_run(adapter_directory, rounds=2)
     first_run_id = consortium.get_run()["id"]
     interrupt = f"""
-def interrupt(agent, run_id, last_if_undecided):
+def interrupt(agent, run_id, *options):
     module.SharedAgent.wait_for_result = original
     subprocess.run(["{consortium.binary}", "run", "continue"], check=True)
     while agent.get_status()["run_id"] == run_id:

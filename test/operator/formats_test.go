@@ -213,6 +213,9 @@ func (s shell) readStoredMember(name string) storedMember {
 }
 
 func (s shell) computeExportDigest(flags []string) digest.Digest {
+	if len(flags) == 0 { // Releases before 0.6.0 exported the last version of an active run.
+		flags = []string{"--last"}
+	}
 	s.runCommand(append([]string{"export", "exported"}, flags...)...)
 	return digest.ComputeSHA256(weights.ViewBytes(s.readAdapter("exported")))
 }

@@ -150,3 +150,54 @@ func TestFinishedRunHasNoWarningWhileItsTrainersEvaluate(t *testing.T) {
 	c.stopAgents(firms)
 	c.waitUntil(func(t *assert.CollectT) { require.Contains(t, listWarnings(c.getReport()), "result_undecided") })
 }
+
+func TestUnconfirmedBestVersionIsNeitherExportedNorDiscardedByDefault(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	run := c.createRun("initial")
+	c.trainWithLosses(firms, 3)
+	preview := protocol.Evaluation{Version: 1, Loss: 2, BaseLoss: 4, IsPreview: true}
+	c.waitForTask(firms[0], c.getRun())
+	require.NoError(t, firms[0].trainer.SubmitEvaluation(t.Context(), member.EvaluationRequest{Run: run.ID, Evaluation: preview}))
+	c.waitUntil(func(t *assert.CollectT) { require.EqualValues(t, 1, c.getRun().UnconfirmedVersion) })
+	c.expectError(4, "--version 1 is the best but unverified", "export", "result")
+	require.Contains(t, c.runCommand("export", "best", "--best"), "It is unverified")
+
+	c.stopAgents(firms)
+	c.expectError(4, "--version 1 is the best but unverified", "run", "continue")
+	require.Equal(t, run.ID, c.getRun().ID)
+	require.Contains(t, c.runCommand("run", "continue", "--version=1"), "from version 1")
+}
+
+func TestRepeatedContinueComparesAndReportsItsStart(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	first := c.createRun("initial", "rounds=1")
+	c.trainWithLosses(firms, 3)
+	c.submitLosses(firms, 4)
+	c.runCommand("run", "continue")
+	c.cluster.Operator.RecordContinuation("", first.ID) // as if the command had ended before its report
+
+	c.expectError(4, "run stop", "run", "continue", "--last", "--run", first.ID.String())
+	c.expectError(4, "run stop", "run", "continue", "--version=1")
+	require.Contains(t, c.runCommand("run", "continue"), "from version 0 of run "+first.ID.String()+" in the previous attempt")
+}
+
+func TestMemberGetsItsResultAfterTheNextRunHasOmittedIt(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(2)
+	c.writeAdapter("initial")
+	run := c.createRun("initial", "rounds=1")
+	c.trainWithLosses(firms, 3, 3)
+	c.submitLosses(firms, 2, 2)
+	c.runCommand("run", "continue", "--members=firm-1")
+	result, err := firms[0].trainer.GetResult(t.Context(), run.ID)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, result.Version)
+	require.FileExists(t, result.VersionPath)
+}

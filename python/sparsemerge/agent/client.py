@@ -119,9 +119,12 @@ class AgentClient:
         """Returns a task other than `previous`, or None after the long poll. `modes` are flags of the query."""
         return self._poll_message(Task, "/v1/task", previous.id if previous else "", *modes, **options)
 
-    def get_result(self, run_id: str, last_if_undecided: bool = False) -> dict[str, Any]:
-        """Waits for the `version` that the run delivers and, unless that is the last one, for its `version_path`."""
+    def get_result(
+        self, run_id: str, last_if_undecided: bool = False, held_version: int | None = None
+    ) -> dict[str, Any]:
+        """Waits for the `version` that the run delivers and, unless that is `held_version`, for its `version_path`."""
         query = {"run_id": run_id} | ({"last_if_undecided": ""} if last_if_undecided else {})
+        query |= {} if held_version is None else {"held_version": str(held_version)}
         return self._send_request("GET", "/v1/result", query=query, timeout=None)
 
     def get_adapter(self, run_id: str, held_version: int | None) -> dict[str, Any]:

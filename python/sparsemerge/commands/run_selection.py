@@ -58,6 +58,20 @@ class RunSelection:
         self._lock = threading.Lock()
         run_in_background(self._watch_first_run)  # The run can be replaced during the scan.
 
+    def deliver_without_run(self) -> bool:
+        """Delivers the expected result if no current run includes the member. Returns whether the trainer is done."""
+        joined = self._joined
+        if not joined.trained_run_id:
+            return False
+        while not (state := self._connection.repeat_request(self._connection.client.observe_status)["run_state"]):
+            time.sleep(POLICY_POLL_SECONDS)
+        if state != "none" or not deliver_result(self._connection, joined.trained_run_id):
+            return False
+        if joined.run_id != joined.trained_run_id or self._is_undecided:
+            return False
+        self.record_result()
+        return not self._follows
+
     def join_run(self, run: Run) -> bool:
         """Returns whether to train in `run`, the current one, after delivering the result of the previous run."""
         self._store_first_run(run)

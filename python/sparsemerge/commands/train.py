@@ -197,6 +197,8 @@ def _train_in_runs(arguments: argparse.Namespace, barrier: SendBarrier) -> None:
                     resources.enter_context(monitor_corpus(arguments, barrier, file_keys, used_file_keys))
                 )
             )
+            if processes.run_on_main(lambda: selections[0].deliver_without_run()):
+                return
             run = member.get_run()
             if not processes.run_on_main(lambda: selections[0].join_run(run)):
                 return

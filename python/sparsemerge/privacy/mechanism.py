@@ -43,7 +43,9 @@ class GaussianMechanism:
         for parameter, gradient in zip(self._parameters, gradients, strict=True):
             # A NaN would pass the clipping and reveal its contract.
             parameter.grad_sample = gradient.nan_to_num_(0, 0, 0)
-        self._clipper.clip_and_accumulate()
+        # CUDA's autocast would sum in 16 bits, which breaks the bound on one contract's effect.
+        with torch.autocast(self._parameters[0].device.type, enabled=False):
+            self._clipper.clip_and_accumulate()
         for parameter in self._parameters:
             parameter.grad_sample = None
 

@@ -199,7 +199,8 @@ class _Curves:
         if self._writer:
             for name, value in values.items():
                 self._add_point(f"train/{name}", value, round_number)
-            for version in sorted(self._member.losses.keys() - self._written_versions):
+            newest = itertools.takewhile(lambda item: item not in self._written_versions, reversed(self._member.losses))
+            for version in sorted(newest):
                 self._add_point("held_out/loss", self._member.losses[version], version)
                 self._written_versions.add(version)
 

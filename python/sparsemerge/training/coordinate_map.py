@@ -138,6 +138,11 @@ class CoordinateMap:
         """Returns the plain form of the tensor `name`. It is differentiable and preserves leading dimensions."""
         return self.tensor_maps[name](values) if name in self.tensor_maps else values
 
+    @torch.no_grad()
+    def export_tensor(self, name: str, values: torch.Tensor) -> torch.Tensor:
+        """Is map_tensor in float64, which no setting such as TF32 rounds, so the result equals the operator's."""
+        return self.tensor_maps[name](values.double()).to(values.dtype) if name in self.tensor_maps else values.detach()
+
     def invert_values(self, layout: AdapterLayout, plain_values: torch.Tensor) -> torch.Tensor:
         """Returns the run's vector for a flat vector of plain tensors."""
         values = plain_values.clone()
@@ -156,18 +161,22 @@ class CoordinateMap:
         """
         with contextlib.ExitStack() as stack:
             stack.enter_context(register_optimizer_step_pre_hook(functools.partial(self._prepare_step, layout)))
-            for name, model_name in zip(layout.names, layout.model_names, strict=True):
+            for name, model_name, tensor in zip(layout.names, layout.model_names, layout.tensors, strict=True):
                 if name not in self.tensor_maps:
                     continue
                 module_name, _, attribute = model_name.rpartition(".")
                 module = model.get_submodule(module_name)
                 parametrize.register_parametrization(module, attribute, self.tensor_maps[name], unsafe=True)
-                stack.callback(parametrize.remove_parametrizations, module, attribute)
+                stack.callback(self._convert_to_plain, name, tensor)
+                stack.callback(parametrize.remove_parametrizations, module, attribute, leave_parametrized=False)
                 hook = module.register_state_dict_post_hook(functools.partial(_store_plain_tensor, attribute))
                 stack.callback(hook.remove)
                 load_tensor = functools.partial(_load_plain_tensor, self.tensor_maps[name], attribute)
                 stack.enter_context(module.register_load_state_dict_pre_hook(load_tensor))
             yield
+
+    def _convert_to_plain(self, name: str, tensor: torch.Tensor) -> None:
+        tensor.data = self.export_tensor(name, tensor)
 
     def _prepare_step(self, layout: AdapterLayout, optimizer: torch.optim.Optimizer, *_: object) -> None:
         held = {id(parameter) for group in optimizer.param_groups for parameter in group["params"]}
@@ -178,6 +187,10 @@ class CoordinateMap:
             return
         # An optimizer that wraps or extends another one calls the hook twice.
         if not (last := self._preconditioned_gradient) or last[0]() is not first or last[1] != first._version:
+            # The map of a layer that has had no forward pass is still on the CPU.
+            for name, tensor in zip(layout.names, layout.tensors, strict=True):
+                if name in self.preconditioner_factors and name not in gradients:
+                    gradients[name] = torch.zeros_like(tensor)
             self.precondition_gradients(gradients)
             self._preconditioned_gradient = weakref.ref(first), first._version
 

@@ -116,8 +116,10 @@ class ExampleEncoder:
                 while len(tokens) >= limit:
                     yield self._create_text_example(tokens[:limit])
                     del tokens[:limit]
-            elif example := self.encode_record(record, generator):
-                skip_count, self.passage_count = 0, self.passage_count + 1
+                continue
+            self.passage_count += 1  # The length of a pass includes the skipped records.
+            if example := self.encode_record(record, generator):
+                skip_count = 0
                 yield example
             elif (skip_count := skip_count + 1) == MAXIMUM_CONSECUTIVE_SKIPS:
                 raise SparsemergeError(f"{skip_count} consecutive records have no usable response; see the warnings")

@@ -187,15 +187,17 @@ def _restore_names(module: torch.nn.Module, state: dict[str, Any], prefix: str, 
 class MasterWeights:
     """Stores a model's 16-bit adapter parameters in float32, where small optimizer steps are not rounded away.
 
-    The Parameter objects stay the same, so an existing optimizer trains them.
+    The Parameter objects stay the same, so an existing optimizer trains them. `adapter_tensors` can include frozen
+    weights of the base model, which must hold the run's values exactly too.
     """
 
-    def __init__(self, model: torch.nn.Module) -> None:
+    def __init__(self, model: torch.nn.Module, adapter_tensors: Iterable[torch.Tensor]) -> None:
+        tensor_ids = set(map(id, adapter_tensors))
         self._entries = [
             (module, name, parameter, parameter.dtype)
             for module_name, module in model.named_modules()
             for name, parameter in module.named_parameters(recurse=False)
-            if parameter.requires_grad or "lora_" in module_name or "modules_to_save" in module_name
+            if parameter.requires_grad or id(parameter) in tensor_ids
             if parameter.dtype in (torch.float16, torch.bfloat16)
         ]
 

@@ -8,7 +8,7 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.processes import get_rank
 
 FILE_NAME = "training.json"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 @dataclasses.dataclass
@@ -18,6 +18,7 @@ class RunRecord:
     Attributes:
         epoch: With `batch_index`, the position in a Trainer's data. It continues in the next run.
         start_epoch: With `start_batch_index`, that position at the run's start.
+        batch_size: The rows of all processes in one such batch, or 0 if unknown, as before format 2.
         pass_count: Over the built-in trainer's corpus, which can change. Releases before 0.5.0 did not store it.
     """
 
@@ -30,6 +31,7 @@ class RunRecord:
     batch_index: int = 0
     start_epoch: int = 0
     start_batch_index: int = 0
+    batch_size: int = 0
     pass_count: float | None = None
     format_version: int = FORMAT_VERSION
 
@@ -40,7 +42,7 @@ class RunRecord:
             fields = json.loads((directory / FILE_NAME).read_bytes())
         except (FileNotFoundError, ValueError):
             return None
-        if fields.get("format_version") != FORMAT_VERSION:
+        if fields.pop("format_version", None) not in (1, FORMAT_VERSION):
             raise SparsemergeError(f"{directory / FILE_NAME} is of a newer release; upgrade, or delete the file")
         return cls(**fields)
 
@@ -51,7 +53,20 @@ class RunRecord:
         if record.run_id == run_id:
             return record
         epoch, batch_index = record.epoch, record.batch_index
-        return cls(run_id, epoch=epoch, batch_index=batch_index, start_epoch=epoch, start_batch_index=batch_index)
+        return cls(
+            run_id,
+            epoch=epoch,
+            batch_index=batch_index,
+            start_epoch=epoch,
+            start_batch_index=batch_index,
+            batch_size=record.batch_size,
+        )
+
+    def set_batch_size(self, batch_size: int) -> None:
+        """Converts the positions to batches of `batch_size` rows. It rounds down, so that no row is skipped."""
+        previous_size, self.batch_size = self.batch_size or batch_size, batch_size
+        self.batch_index = self.batch_index * previous_size // batch_size
+        self.start_batch_index = self.start_batch_index * previous_size // batch_size
 
     def count_completed_epochs(self) -> int:
         """Returns the complete passes over a Trainer's data in this run."""

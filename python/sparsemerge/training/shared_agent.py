@@ -108,9 +108,11 @@ class SharedAgent:
         self.get_status()
         run_on_main(self._client.announce_preparation)
 
-    def wait_for_result(self, run_id: str, last_if_undecided: bool = False) -> dict[str, Any]:
+    def wait_for_result(
+        self, run_id: str, last_if_undecided: bool = False, held_version: int | None = None
+    ) -> dict[str, Any]:
         """Returns the agent's description of the version that a finished run delivers."""
-        send_request = functools.partial(self._client.get_result, run_id, last_if_undecided)
+        send_request = functools.partial(self._client.get_result, run_id, last_if_undecided, held_version)
         result = run_on_main(lambda: self.request_after_reports(send_request))
         self._is_undecided = bool(result.get("is_undecided"))
         return result
