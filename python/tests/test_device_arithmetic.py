@@ -1,5 +1,7 @@
 """Settings and devices of a GPU that must change neither a step nor the delivered adapter. A CPU emulates them."""
 
+import contextlib
+
 import pytest
 import torch
 from member_runs import TOKENS, start_run
@@ -37,7 +39,7 @@ def train_until_result(member, model):
 
 
 def check_export(consortium, tensors):
-    expected_tensors = load_file(consortium.export_adapter("--last") / "adapter_model.safetensors")
+    expected_tensors = load_file(consortium.export_adapter("--last", "--force") / "adapter_model.safetensors")
     assert tensors.keys() == expected_tensors.keys()
     for name, expected in expected_tensors.items():
         torch.testing.assert_close(tensors[name].detach(), expected, rtol=0, atol=1e-5 * expected.abs().max().item())
@@ -84,6 +86,7 @@ def test_layer_without_a_gradient_in_the_first_step_is_preconditioned_on_its_dev
     model = create_model(base_directory, init_lora_weights=False)
     tokens = torch.randint(model.config.vocab_size, (64, 32))
     coordinate_map = calibration.calibrate_coordinates(model, AdapterLayout(model), tokens).coordinate_map
+    monkeypatch.setattr(torch, "autocast", lambda *_, **__: contextlib.nullcontext())  # This device has none.
     layout = AdapterLayout(model.to("meta"))
     with coordinate_map.attach_to_model(model, layout):
         first = layout.tensors[layout.names.index(next(iter(coordinate_map.preconditioner_factors)))]

@@ -183,7 +183,7 @@ func TestEarlyDivergenceDeliversTheInitialAdapter(t *testing.T) {
 		offlineCount, initialReportCount int
 		initialLoss                      float64
 	}{
-		"a minority is offline": {offlineCount: 2, initialReportCount: 3, initialLoss: 4},
+		"a minority is offline":                    {offlineCount: 2, initialReportCount: 3, initialLoss: 4},
 		"a majority evaluates a trained version 0": {initialReportCount: 2, initialLoss: 3},
 	} {
 		t.Run(name, func(t *testing.T) {

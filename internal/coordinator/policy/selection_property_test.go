@@ -50,6 +50,7 @@ func (s *votingRun) addMember() uint32 {
 	name, key := fmt.Sprint(id), digest.ComputeSHA256(fmt.Append(nil, id))
 	s.state.ApplyCommand(&round.Command{Invite: &round.Invite{Invitations: []protocol.InvitationRequest{{Name: name, ContractCount: 1, TokenDigest: key}}}})
 	require.Nil(s.t, s.state.ApplyCommand(&round.Command{Enrol: &round.Enrol{TokenDigest: key, PublicKey: key[:]}}).Refusal)
+	s.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Present: []uint32{id}}})
 	return id
 }
 
@@ -174,6 +175,7 @@ func (s *votingRun) finishRun(isReporting func(*votingMember) bool) protocol.Run
 	for _, member := range s.members {
 		if isReporting(member) {
 			s.reportVersion(member, s.run.GetVersion())
+			s.recordSelection() // A request for a candidate first closes the nomination.
 			s.reportCandidates([]*votingMember{member})
 			s.recordSelection()
 		}
