@@ -253,6 +253,10 @@ func (s shell) submitValues(trained *firm, task *member.Task, values []float32) 
 	if task.CoordinateMapPath != "" {
 		request.VersionDivergence = 0.05
 	}
+	if task.Privacy != nil {
+		ledger := fmt.Sprintf(`{"format_version": 4, "budget_source": "runs", "sequence": %d, "runs": {"%s": {"last_round": %d}}}`, time.Now().UnixMilli(), task.Run, task.Round)
+		require.NoError(s.t, os.WriteFile(filepath.Join(trained.directory, "privacy-ledger.json"), []byte(ledger), 0o600))
+	}
 	require.NoError(s.t, trained.trainer.SubmitDeltaRequest(s.t.Context(), request))
 }
 

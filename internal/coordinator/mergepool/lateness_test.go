@@ -87,7 +87,7 @@ func TestBackoffDoublesAndOnePunctualMergeDoesNotResetIt(t *testing.T) {
 
 func TestOvertakenAggregatorStaysSlowWithoutHeartbeats(t *testing.T) {
 	pool := NewPool(PoolConfig{})
-	_, err := pool.registry.recordHeartbeat("aggregator-1", shard.Heartbeat{Address: "aggregator:1"}, time.Second)
+	_, err := pool.registry.recordHeartbeat(createCertificate("aggregator-1"), shard.Heartbeat{Address: "aggregator:1"}, time.Second)
 	require.NoError(t, err)
 	pool.registry.recordSpeed("aggregator-1", true, true)
 	require.Equal(t, []string{"aggregator:1"}, pool.ListSlowAddresses())

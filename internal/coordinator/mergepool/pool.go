@@ -99,7 +99,7 @@ func (p *Pool) RecordHeartbeat(message shard.Heartbeat, certificate *x509.Certif
 		return err
 	}
 	name := certificate.Subject.CommonName
-	isProbeDue, err := p.registry.recordHeartbeat(name, message, p.timeouts.liveness)
+	isProbeDue, err := p.registry.recordHeartbeat(certificate, message, p.timeouts.liveness)
 	if isProbeDue {
 		go func() { p.registry.recordProbe(name, message, p.config.ProbeAggregator(name, message.Address)) }()
 	}
@@ -192,7 +192,7 @@ func (p *Pool) readVerifiedUpdates(ctx context.Context, partitioning *codec.Part
 
 func (p *Pool) excludeAggregator(excluded worker, reason string) {
 	p.config.Logger.Error("aggregator excluded", "aggregator", excluded.address, "name", excluded.name, "reason", reason)
-	p.registry.excludeAggregator(excluded.name, reason)
+	p.registry.excludeAggregator(excluded, reason)
 }
 
 func (p *Pool) recordSpeed(measured worker, isLate, isOvertaken bool) {

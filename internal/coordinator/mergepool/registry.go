@@ -2,6 +2,7 @@ package mergepool
 
 import (
 	"cmp"
+	"crypto/x509"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,7 +16,8 @@ import (
 const (
 	// retentionPeriod is how long a silent aggregator is remembered.
 	retentionPeriod = 10 * time.Minute
-	// exclusionPeriod is how long an aggregator that returned wrong sums receives no partitions.
+	// exclusionPeriod is how long an aggregator that returned wrong sums receives no partitions, unless the operator
+	// gives it a new certificate.
 	exclusionPeriod = time.Hour
 	// An aggregator gets no partitions for initialBackoff once its replacements have overtaken it, or it fails a second merge.
 	// Each further late merge doubles that time, up to maximumLateCount, and each punctual one halves it.
@@ -24,7 +26,11 @@ const (
 )
 
 // worker is an aggregator, or this process if it is zero. Only name, that of its certificate, identifies it.
-type worker struct{ name, address string }
+type worker struct {
+	name, address string
+	// validityStart is that of its newest certificate, in Unix seconds.
+	validityStart int64
+}
 
 // registry tracks the aggregators that send heartbeats to this coordinator.
 type registry struct {
@@ -37,6 +43,7 @@ type registry struct {
 
 type aggregatorRecord struct {
 	heartbeat       shard.Heartbeat
+	validityStart   int64
 	lastHeartbeat   time.Time
 	excludedUntil   time.Time
 	exclusionReason string
@@ -52,7 +59,7 @@ type aggregatorRecord struct {
 // getProblem returns why the aggregator is unusable, or "".
 func (r aggregatorRecord) getProblem(timeout time.Duration) string {
 	if time.Now().Before(r.excludedUntil) {
-		return fmt.Sprintf("excluded for another %s, or until this coordinator restarts: %s; check the machine", time.Until(r.excludedUntil).Round(time.Second), r.exclusionReason)
+		return fmt.Sprintf("excluded for another %s: %s; check the machine, then run `sparsemerge cluster renew` and restart it with its new certificate", time.Until(r.excludedUntil).Round(time.Second), r.exclusionReason)
 	}
 	if silence := time.Since(r.lastHeartbeat); silence > timeout {
 		return fmt.Sprintf("no heartbeat for %s", silence.Round(time.Second))
@@ -62,13 +69,17 @@ func (r aggregatorRecord) getProblem(timeout time.Duration) string {
 
 // recordHeartbeat reports whether the caller must probe the aggregator and call recordProbe. An aggregator has one address:
 // the lowest with a heartbeat within timeout, so that all coordinators choose the same of two processes.
-func (r *registry) recordHeartbeat(name string, message shard.Heartbeat, timeout time.Duration) (isProbeDue bool, _ error) {
+func (r *registry) recordHeartbeat(certificate *x509.Certificate, message shard.Heartbeat, timeout time.Duration) (isProbeDue bool, _ error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	name := certificate.Subject.CommonName
 	record := r.records[name]
 	hasMoved := record.heartbeat.Address != message.Address
 	if message.Address > record.heartbeat.Address && time.Since(record.lastHeartbeat) <= timeout {
 		return false, fmt.Errorf("%s already runs at %.300s; stop that process, or give this one its own certificate", name, record.heartbeat.Address)
+	}
+	if start := certificate.NotBefore.Unix(); start > record.validityStart {
+		record.validityStart, record.excludedUntil = start, time.Time{}
 	}
 	if hasMoved {
 		record.ownsAddress = !r.hasProbes
@@ -104,12 +115,13 @@ func (r *registry) requestProbe(name string) {
 	}
 }
 
-func (r *registry) excludeAggregator(name, reason string) {
+func (r *registry) excludeAggregator(excluded worker, reason string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	record := r.records[name]
-	record.excludedUntil, record.exclusionReason = time.Now().Add(exclusionPeriod), reason
-	r.records[name] = record
+	if record := r.records[excluded.name]; record.validityStart == excluded.validityStart {
+		record.excludedUntil, record.exclusionReason = time.Now().Add(exclusionPeriod), reason
+		r.records[excluded.name] = record
+	}
 }
 
 // recordSpeed takes the outcome of one merge, and returns the time for which the aggregator gets no partitions.
@@ -160,7 +172,7 @@ func (r *registry) divideWorkers(timeout time.Duration) (punctual, slow []worker
 	var healthy []worker
 	for _, name := range slices.Sorted(maps.Keys(r.records)) {
 		record := r.records[name]
-		current, isSlow := worker{name, record.heartbeat.Address}, time.Now().Before(record.backoffEnd)
+		current, isSlow := worker{name, record.heartbeat.Address, record.validityStart}, time.Now().Before(record.backoffEnd)
 		if isSlow && record.ownsAddress {
 			slow = append(slow, current)
 		}

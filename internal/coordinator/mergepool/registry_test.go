@@ -37,7 +37,7 @@ func TestOneCertificateIsOneAggregator(t *testing.T) {
 				require.LessOrEqual(t, len(pool.ListCaches()), 2)
 				require.NotContains(t, pool.ListSlowAddresses(), honestAddress)
 				workers := pool.registry.listWorkers(pool.timeouts.liveness)
-				require.Equal(t, worker{"honest", honestAddress}, workers[0])
+				require.Equal(t, worker{name: "honest", address: honestAddress}, workers[0])
 				for _, hostile := range workers[1:] {
 					require.False(t, time.Now().Before(exclusionEnd), "seed %d, step %d", seed, step)
 					require.NotEqual(t, honestAddress, hostile.address)
@@ -52,4 +52,21 @@ func TestOneCertificateIsOneAggregator(t *testing.T) {
 			require.True(t, hasWorked)
 		})
 	}
+}
+
+func TestOnlyANewerCertificateEndsAnExclusion(t *testing.T) {
+	pool := NewPool(PoolConfig{Logger: slog.New(slog.DiscardHandler)})
+	listWorkersAfter := func(validityStart int64) []worker {
+		certificate := createCertificate("aggregator-1")
+		certificate.NotBefore = time.Unix(validityStart, 0)
+		require.NoError(t, pool.RecordHeartbeat(shard.Heartbeat{Address: "127.0.0.1:1", Instance: fmt.Sprint(rand.Int())}, certificate))
+		return pool.registry.listWorkers(waitTimeout)
+	}
+	excluded := listWorkersAfter(2)[0]
+	pool.excludeAggregator(excluded, "wrong sums")
+	require.Empty(t, listWorkersAfter(1))
+	require.Empty(t, listWorkersAfter(2))
+	require.Len(t, listWorkersAfter(3), 1)
+	pool.excludeAggregator(excluded, "wrong sums of the earlier process")
+	require.Len(t, listWorkersAfter(3), 1)
 }

@@ -12,12 +12,14 @@ import (
 	"sparsemerge/internal/aggregator"
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/operator/provision"
 	"sparsemerge/internal/platform/httpserver"
 	"sparsemerge/internal/platform/identity"
 )
 
 // ServeWrongSums kills an aggregator and, with its address and credentials, serves one that reports one partition of
-// each session as empty. Its sums are well-formed and wrong. answered closes when it has returned sums; heal restarts the real process.
+// each session as empty. Its sums are well-formed and wrong. answered closes when it has returned sums; heal restarts the real process
+// with a new certificate, which ends its exclusion.
 func (b *Testbed) ServeWrongSums(target *Target) (answered <-chan struct{}, heal func() error, err error) {
 	credentials, err := identity.LoadCredentials(target.Node.Directory)
 	if err != nil {
@@ -43,7 +45,9 @@ func (b *Testbed) ServeWrongSums(target *Target) (answered <-chan struct{}, heal
 		cancel()
 		reportAnswer()
 		defer httpClient.CloseIdleConnections()
-		return errors.Join(group.Wait(), restart())
+		stopError := group.Wait()
+		_, err := provision.ReissueCertificate(b.Cluster.Directory, b.Cluster.Operator.Cluster, credentials.Name)
+		return errors.Join(stopError, err, restart())
 	}, nil
 }
 

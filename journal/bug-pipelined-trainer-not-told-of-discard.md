@@ -1,6 +1,6 @@
 # A pipelined trainer carried training across a discard
 
-**Found by** an independent model that tested the member's agent, by reading. After a discard between a delta and the next task, the trainer submitted what it had trained since that delta.
+**Found by** two independent models that tested the member's agent. After a discard between a delta and the next task, the trainer submitted what it had trained since that delta.
 
 **Cause.** Only a discard that dropped an open task gave the trainer 409.
 
