@@ -7,7 +7,7 @@ A legend in 29 contracts of one firm came out of another firm's adapter, with it
 Redaction runs on a whole contract before it is split into passages, because a term can cross a passage's end, and so that the corpus never holds the term.
 Exclusions fingerprint the original. The flags are lines of `exclusions.txt`, which already has the discard, the detection of a lost file and the tag
 in the cluster's mark; a separate file would have needed all three again. The line names the list instead of copying it, so that a firm
-maintains one file. The price is that a term that is deleted from the list is trained on.
+maintains one file. Its terms are [stored as well](bug-deleted-redact-term-trained.md), so that a deleted one stays redacted.
 
 ## Matching
 

@@ -1,6 +1,7 @@
 """Archives and emails are read once they are approved, within limits, and without what is excluded."""
 
 import io
+import stat
 import zipfile
 from email.message import EmailMessage
 from pathlib import Path
@@ -71,6 +72,11 @@ def test_members_of_every_kind_are_read_or_named():
         "a.zip/f.pdf": "unreadable",
         "a.zip/g.xlsx": "unsupported",
     }
+
+
+def test_link_in_an_archive_is_reported():
+    (entry := zipfile.ZipInfo("link.txt")).external_attr = stat.S_IFLNK << 16
+    assert describe_items("a.zip", create_archive({entry: "../a.txt"})) == {"a.zip/link.txt": "skipped"}
 
 
 def test_email_has_its_displayed_body_and_forwarded_attachments():

@@ -15,8 +15,10 @@ from test_excluded_text import SECRET, write_text
 from test_exclusions import PUBLIC, enter_directory, scan_texts
 from test_tables import FORMATTERS, format_csv, read_items, run_review
 
+from sparsemerge.documents import contracts
 from sparsemerge.documents.contracts import Contract
 from sparsemerge.documents.exclusions import Exclusion, PathMatcher
+from sparsemerge.documents.tables import iterate_rows
 
 __all__ = ["enter_directory"]
 
@@ -24,7 +26,11 @@ __all__ = ["enter_directory"]
 CASES = [
     ("client=Acme Corp", ["ACME  corp", "Acme\xa0Corp", "Acme\nCorp", " Acme\tCorp ", "Ac\u200bme Corp"], "Acme Corps"),
     ("client=O'Neil-Roe", ["O\u2019Neil\u2013Roe", "Bolt; O'Neil-Roe", "O'Neil-Roe|Bolt"], "Neil-Roe"),
-    ("Müller*", [unicodedata.normalize("NFD", "Müller AG"), "MÜLLER", "M\ufffdller", "M\ufffd\ufffdller"], "Miller"),
+    (
+        "Müller*",
+        [unicodedata.normalize("NFD", "Müller AG"), "MÜLLER", "MÃ¼ller", "M\ufffdller", "M\ufffd\ufffdller"],
+        "Miller",
+    ),
     ("client=Acme", [["Bolt", "Acme"], ["Acme"]], ["Bolt", "Acmes"]),
     ("client=Acme", [{"name": "Acme"}], {"name": "Bolt"}),
     ("client.name=Acme", [{"name": "Acme", "rival": "Bolt"}], {"name": "Bolt", "rival": "Acme"}),
@@ -83,6 +89,11 @@ def test_name_in_any_code_page_is_matched(client, encoding):
     assert matcher.match_path(str(Path("data", os.fsdecode(raw_name)).resolve()))
 
 
+@pytest.mark.parametrize("rows", ["Acme\tsecret\nsecret\n1.\tsecret", "Acme\tsecret\tsecret\n1.\tsecret"])
+def test_rest_of_a_row_with_unquoted_line_breaks_is_withheld_with_it(rows):
+    assert list_used_texts("a.tsv", f"client\ttext\n{rows}\nBolt\tpublic\n", "client=Acme") == ["public"]
+
+
 def test_unicode_path_field_names_a_member():
     field = struct.pack("<BI", 1, zlib.crc32(b"_/a.txt")) + "Ø/a.txt".encode()
     (entry := zipfile.ZipInfo("_/a.txt")).extra = struct.pack("<HH", 0x7075, len(field)) + field
@@ -103,3 +114,26 @@ def test_approval_of_a_container_leaves_its_doubtful_member_quarantined(pattern)
     assert scan_texts() == PUBLIC | {"Rent"}
     run_review("approve", pattern, "Deals/a.zip/*")
     assert scan_texts() == PUBLIC | {"Rent", "~~30~~ 45"}
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [(".eml", b"Subject:\n\nRent"), (".csv", b"text\nRent"), (".zip", create_archive({"a.txt": "Rent"}))],
+)
+def test_file_whose_name_is_only_a_suffix_needs_an_approval(name, content):
+    Path("data", name).write_bytes(content)
+    assert scan_texts() == PUBLIC
+    run_review("approve", name)
+    assert scan_texts() == PUBLIC | {"Rent"}
+
+
+def test_rows_never_get_the_approval_key_of_a_later_content(monkeypatch):
+    def iterate_and_replace(source):
+        rows = list(iterate_rows(source))
+        Path("b.csv").write_text("text\nUnseen")
+        Path("b.csv").replace(source.path)
+        return rows
+
+    monkeypatch.setattr(contracts, "iterate_rows", iterate_and_replace)
+    (problem,) = read_items("a.csv", "text\nShown")
+    assert problem.is_temporary and "changed" in problem.detail

@@ -1,5 +1,6 @@
 import argparse
 import csv
+import itertools
 import json
 import random
 import re
@@ -250,3 +251,37 @@ def test_no_part_of_an_amount_remains_and_the_rest_does(form):
     assert match and all(figure != original for figure, original in zip(match.groups(), parts[1::2], strict=True)), (
         result
     )
+
+
+@pytest.mark.parametrize(
+    "spellings",
+    [
+        ("Ørsted", "Orsted"),
+        ("Łukasz Wałęsa", "Lukasz Walesa"),
+        ("Đorđe", "Dorde"),
+        ("Mærsk", "Maersk"),
+        ("Þórður Ħal", "Thordur Hal"),
+        ("Zanzibar Holdings", "Zanzibar Holding"),
+        ("IBM", "IBMs"),
+        ("E.ON", "E. ON", "EON"),
+        ("J.Crew", "J. Crew", "JCrew"),
+    ],
+)
+def test_each_spelling_of_a_term_matches_the_others(spellings):
+    for term, text in itertools.product(spellings, repeat=2):
+        assert redact_text(f"It was {text}, as agreed", [term, "Wa"]) == "It was [REDACTED], as agreed"
+
+
+def test_revision_follows_the_spacing_of_a_short_term():
+    assert Redactor(["Tobe"]).revision != Redactor(["Tobe", "To Be"]).revision
+
+
+def test_term_is_redacted_below_the_keys_of_the_structure():
+    properties = {"type": {"type": "string", "enum": ["Acme lease"]}, "acme_id": {"type": "integer"}}
+    record = {
+        "messages": [{"role": "acme", "content": "Rent?"}, {"role": "assistant", "content": "No", "weight": 0}],
+        "tools": [{"type": "function", "function": {"parameters": {"properties": properties}}}],
+    }
+    contract = Contract(json.dumps(record), "", "", objective="chat")
+    redacted = Redactor(["Acme", "assistant", "string", "0"]).redact_contract(contract)
+    assert redacted.text == re.sub("(?i)acme", "[REDACTED]", contract.text)

@@ -1,6 +1,7 @@
 """Reads contracts from documents, records and containers."""
 
 import dataclasses
+import errno
 import functools
 import hashlib
 import io
@@ -25,6 +26,7 @@ from sparsemerge.documents.pdf import extract_pdf_text
 from sparsemerge.documents.quarantine import Approval, check_quarantine, compute_approval_key
 from sparsemerge.documents.sources import MAXIMUM_CONTRACT_BYTES, MemberFilter, Source
 from sparsemerge.documents.tables import JSON_LINES_SUFFIXES, SIZE_PROBLEM, TABLE_SUFFIXES, is_missing, iterate_rows
+from sparsemerge.redaction.redactor import Context
 
 # The formats that need an approval, with its reason. A share has many such files that nobody means to train on.
 APPROVAL_REASONS = CONTAINER_REASONS | dict.fromkeys(TABLE_SUFFIXES, "table")
@@ -61,6 +63,10 @@ class Contract:
     file_approval: Approval | None = None
     fields: Fields = ()
     is_record: bool = False
+    # Before redaction, all records of its `group`.
+    context: Context | None = None
+    # After redaction, the pseudonyms in `text`.
+    substitutes: tuple[str, ...] = ()
 
     @property
     def reasons(self) -> tuple[str, ...]:
@@ -141,13 +147,22 @@ def read_contracts(roots: Roots) -> Iterator[Contract | Problem]:
                 break
 
 
-def _create_file_approval(source: Source) -> Approval | None:
-    if source.member_names or not (reason := APPROVAL_REASONS.get(source.path.suffix.lower())):
+def _get_version(source: Source) -> tuple[int, ...]:
+    status = storage.get_target_status(source.path)
+    return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
+def _create_file_approval(source: Source, version: tuple[int, ...] | None = None) -> Approval | None:
+    """Raises OSError if the file no longer has `version`, because the key would be that of another content."""
+    reason = next((reason for suffix, reason in APPROVAL_REASONS.items() if source.has_suffix(suffix)), None)
+    if source.member_names or not reason:
         return source.approval
     digest = hashlib.sha256()
     with source.open_content() as file:
         while block := file.read(1 << 20):
             digest.update(block)
+    if version and version != _get_version(source):
+        raise OSError(errno.EAGAIN, "it has changed while it was read")
     return Approval(digest.hexdigest(), source.location, (reason,))
 
 
@@ -189,7 +204,8 @@ def _check_contract(location: str, contract: Contract) -> Contract | Problem:
 
 
 def _read_records(source: Source) -> Iterator[Contract | Problem]:
-    row, get_approval = None, functools.cache(lambda: _create_file_approval(source))
+    version = None if source.member_names else _get_version(source)
+    row, get_approval = None, functools.cache(lambda: _create_file_approval(source, version))
     for row in iterate_rows(source):
         if isinstance(row, Problem):
             yield row

@@ -80,9 +80,11 @@ CREATE VIEW passages AS SELECT samples.rowid AS rowid, contract, file, objective
 # A problem has a `group_key` if it withholds all records of that group. `read_count` is the number of results of a file
 # whose reading was interrupted, and otherwise NULL. Conversations with one digest can differ in their other fields:
 # `chat_sources` has the file that supplied the stored ones, and their digest, or 0 without any.
+# A record of a group has its pseudonyms in `substitutes`, one per line.
 VERSION_10_CHANGES = """
 ALTER TABLE problems ADD COLUMN group_key INTEGER;
 ALTER TABLE files ADD COLUMN read_count INTEGER;
+ALTER TABLE contracts ADD COLUMN substitutes TEXT;
 CREATE INDEX problems_by_group ON problems (group_key) WHERE group_key IS NOT NULL;
 CREATE TABLE chat_sources (
     contract INTEGER PRIMARY KEY REFERENCES contracts ON DELETE CASCADE,

@@ -22,6 +22,7 @@ from sparsemerge.documents.signatures import get_signature, list_signatures
 from sparsemerge.documents.similarity import compute_sketch
 from sparsemerge.documents.stopped_runs import erase_contracts
 from sparsemerge.documents.text_matcher import TextMatcher
+from sparsemerge.redaction.redactor import mask_substitutes
 
 PASSAGE_LENGTH = 4000
 COMMIT_INTERVAL_SECONDS, LISTING_BATCH_SIZE = 5, 1000
@@ -229,8 +230,10 @@ class CorpusScan:
                 is_new = True
         if is_new:
             group_key = compute_group_key(contract.group) if contract.group else indexed.digest
-            query = "INSERT INTO contracts (id, digest, objective, length, group_key) VALUES (?, ?, ?, ?, ?)"
-            row = [contract_id or None, indexed.digest, contract.objective, len(contract.text), group_key]
+            query = """INSERT INTO contracts (id, digest, objective, length, group_key, substitutes)
+                VALUES (?, ?, ?, ?, ?, ?)"""
+            substitutes = "\n".join(contract.substitutes) if contract.group else None
+            row = [contract_id or None, indexed.digest, contract.objective, len(contract.text), group_key, substitutes]
             contract_id = execute(query, row).lastrowid
             for key, text in indexed.passages.items():
                 self._database.add_passage(contract_id, contract.objective, key, text)
@@ -303,7 +306,8 @@ def _index_contract(candidate: Candidate) -> _IndexedContract:
     else:
         passages = {compute_key(content, contract.objective): contract.text}
     digest = compute_key(content, contract.objective + (ascii(contract.group) if contract.group else ""))
-    sketch = None if contract.group else compute_sketch(get_compared_text(contract.training_record))
+    compared_text = mask_substitutes(get_compared_text(contract.training_record), contract.substitutes)
+    sketch = None if contract.group else compute_sketch(compared_text)
     return _IndexedContract(candidate, digest, passages, sketch)
 
 

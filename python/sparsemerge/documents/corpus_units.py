@@ -12,6 +12,7 @@ from sparsemerge.documents.corpus_database import CorpusDatabase
 from sparsemerge.documents.evaluation_set import HELD_OUT_PERIOD
 from sparsemerge.documents.similarity import compute_sketch, group_sketches
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.redaction.redactor import mask_substitutes
 
 # A checksum sums digests without these low bits, so that it cannot overflow.
 CHECKSUM_SHIFT = 28
@@ -111,6 +112,11 @@ def _update_sketches(database: CorpusDatabase, objective: str) -> Iterator[tuple
     for length, first_id, group_key, checksum in execute(query, [CHECKSUM_SHIFT, objective]):
         if checksum != database.query_number("SELECT max(checksum) FROM sketches WHERE contract = ?", first_id):
             keys = database.list_group_passages(objective, group_key)[:MAXIMUM_SKETCHED_PASSAGES]
-            sketch = compute_sketch(" ".join(sorted(get_compared_text(database.get_record(key)) for key in keys)))
+            rows = execute(
+                "SELECT substitutes FROM contracts WHERE objective = ? AND group_key = ?", [objective, group_key]
+            )
+            substitutes = {line for (text,) in rows for line in (text or "").splitlines()}
+            texts = (mask_substitutes(get_compared_text(database.get_record(key)), substitutes) for key in keys)
+            sketch = compute_sketch(" ".join(sorted(texts)))
             execute("REPLACE INTO sketches VALUES (?, ?, ?)", [first_id, checksum, sketch])
         yield length, first_id, group_key

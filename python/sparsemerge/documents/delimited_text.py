@@ -78,12 +78,19 @@ def read_delimited_rows(source: Source, open_text: TextOpener) -> Iterator[Row |
     )
     names, number = header.cells, header.row_index + 1
     yield Row(number, tuple((name, "") for name in names))
+    # After a misaligned line, a row can be the rest of a text with unquoted line breaks. It gets that text's fields.
+    previous_cells: Fields = ()
+    continued_cells: Fields = ()
     try:
         for row, lines in _iterate_rows(open_text, header, dialect):
             number += 1
             if not header.has_width(row):  # In a misaligned row, an exclusion could miss its field.
                 detail = f"it has {len(row)} cells, but the header has {len(names)}; put its text in quotes"
-                yield from [Row(number, detail)] if _list_filled_cells(row) else []
+                if _list_filled_cells(row):
+                    yield Row(number, detail)
+                    is_continuation = len(row) < len(names) and previous_cells
+                    previous_cells = previous_cells if is_continuation else tuple(zip(names, row, strict=False))
+                    continued_cells = previous_cells
                 continue
             if sorted(row) == sorted(names):  # The header of an appended file.
                 names = row
@@ -98,7 +105,8 @@ def read_delimited_rows(source: Source, open_text: TextOpener) -> Iterator[Row |
                     yield from (Row(number + index, item, cells) for index, item in enumerate(line_cells))
                     number += len(lines) - 1
                     continue
-            yield Row(number, cells, tuple(itertools.chain(*line_cells)))
+            yield Row(number, cells, tuple(itertools.chain(continued_cells, *line_cells)))
+            previous_cells, continued_cells = cells, ()
     except csv.Error as error:
         yield Row(number + 1, f"it is not CSV ({error}), so the rest is not read")
 

@@ -90,6 +90,11 @@ def list_new_patterns(directory: Path, patterns: Sequence[str]) -> list[str]:
     return [pattern for pattern in patterns if pattern not in known_patterns]
 
 
+def count_lifts(directory: Path) -> tuple[list[str], collections.Counter[str]]:
+    """Returns the stored patterns, and the number of lines that lift each pattern."""
+    return _parse_lines(directory)
+
+
 def store_patterns(directory: Path, flags: Sequence[str]) -> None:
     """Appends `flags` to the text file, and forgets the patterns that were lifted."""
     if not (patterns := list_patterns(directory, flags)) and not _list_rows(directory):

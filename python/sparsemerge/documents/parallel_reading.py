@@ -23,6 +23,7 @@ from sparsemerge.documents.contracts import Contract, has_records, list_members,
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.sources import MemberFilter, Source
 from sparsemerge.process_pool import count_cores, initialize_process
+from sparsemerge.redaction.record_contexts import attach_contexts
 
 logger = logging.getLogger(__name__)
 
@@ -136,15 +137,24 @@ def read_files(
     items: Iterable[Path | Source | Problem],
     convert: Callable[[Contract], Result],
     filter_member: MemberFilter = check_member,
+    needs_contexts: bool = False,
 ) -> Files[Result]:
-    """Yields each path with its problems and converted contracts. A crash or timeout of its parser is a Problem."""
+    """Yields each path with its problems and converted contracts. A crash or timeout of its parser is a Problem.
+
+    With `needs_contexts`, the records pass through attach_contexts.
+    """
     process_count, iterator, buffered_bytes = count_cores(), iter(items), 0
     pending = collections.deque[_Job | Path | Problem]()
 
-    def convert_results(results: Iterable[Contract | Problem]) -> Iterator[Result | Problem]:
+    def read_source(source: Source, is_streamed: bool = False) -> Iterator[Result | Problem]:
+        def read_results() -> Iterator[Contract | Problem]:
+            results = read_file(source, filter_member)
+            return iterate_in_access_thread(results, RECORD_BATCH_SIZE, source.location) if is_streamed else results
+
+        results = attach_contexts(read_results) if needs_contexts else read_results()
         return (item if isinstance(item, Problem) else convert(item) for item in results)
 
-    with contextlib.closing(_ReaderPool(lambda source: convert_results(read_file(source, filter_member)))) as pool:
+    with contextlib.closing(_ReaderPool(read_source)) as pool:
         while True:
             first = pending[0] if pending else None
             is_waiting = isinstance(first, _Job) and first.result is None
@@ -169,13 +179,11 @@ def read_files(
                 case Problem() as problem:
                     yield Path(problem.location), [problem]
                 case Path() as path if has_records(path):
-                    records = iterate_in_access_thread(
-                        read_file(Source(path), filter_member), RECORD_BATCH_SIZE, str(path)
-                    )
-                    yield path, tqdm(convert_results(records), unit=" records", disable=None, leave=False, delay=1)
+                    records = read_source(Source(path), is_streamed=True)
+                    yield path, tqdm(records, unit=" records", disable=None, leave=False, delay=1)
                 case Path() as path:
                     sources = iterate_in_access_thread(list_members(Source(path), filter_member), 1, str(path))
-                    members = read_files(sources, convert, filter_member)
+                    members = read_files(sources, convert, filter_member, needs_contexts)
                     yield path, itertools.chain.from_iterable(results for _, results in members)
                 case _Job(source, bytes(result)):
                     buffered_bytes -= len(result)

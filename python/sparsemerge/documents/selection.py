@@ -101,7 +101,10 @@ class Selection:
         self._roots, self._is_review = list_roots(roots), is_review
         self.exclusions = exclusion_store.load_exclusions(directory, [*itertools.filterfalse(is_redaction_line, lines)])
         self.key = load_key(directory, is_writable=not is_review)
-        self.redactor, self.approved_keys = load_redactor(lines), load_approved_keys(directory)
+        self.redactor, self.approved_keys = (
+            load_redactor(lines, directory, not is_review),
+            load_approved_keys(directory),
+        )
         self._matched = set[Exclusion]()
         self._unread_problems: list[Problem] = []  # Of covered files and directories.
         # The files that record_covered_files could not read completely, so that any of their records may match.
@@ -296,7 +299,7 @@ class Selection:
             contract = dataclasses.replace(contract, file_approval=approval, fields=())
             return convert(
                 Candidate(
-                    self.redactor.redact_contract(contract),
+                    self.redactor.redact_contract(contract, self.key),
                     compute_fingerprints(contract.training_record, self.key),
                     problem,
                     check_quarantine(contract, self.approved_keys),
@@ -304,7 +307,7 @@ class Selection:
                 )
             )
 
-        return read_files(items, create_candidate, self._filter_member)
+        return read_files(items, create_candidate, self._filter_member, self.redactor.uses_context)
 
     @property
     def has_new_texts(self) -> bool:

@@ -128,8 +128,10 @@ def list_field_names(name: str) -> set[str]:
 
 def list_field_values(value: str) -> set[str]:
     """Returns the spellings of `value`, of each item if it is a list, and of the numbers and dates among them."""
-    items = {value}
-    for text in list_decodings(value):
+    items, texts = {value}, list_decodings(value)
+    with contextlib.suppress(UnicodeError):  # A spreadsheet has opened UTF-8 as Windows-1252, and saved that.
+        texts += [] if value.isascii() else [value.encode("cp1252").decode()]
+    for text in texts:
         items.update([text], (item.strip().strip("\"'") for item in [text, *LIST_SEPARATOR.split(text)]))
         items.update(split_addresses(text) if "@" in text else ())
     for item in list(items):

@@ -49,7 +49,7 @@ def iterate_rows(source: Source) -> Iterator[Row | Problem]:
     encoding, omissions = detect_encoding(_sample_content(source))
     yield from (source.create_problem(kind, detail) for kind, detail in omissions.items())
     for row in _read_text_rows(source, encoding):
-        yield row if isinstance(row, Problem) or encoding.startswith("utf") else _add_raw_cells(row, encoding)
+        yield row if isinstance(row, Problem) or encoding.lower().startswith("utf") else _add_raw_cells(row, encoding)
 
 
 def _read_text_rows(source: Source, encoding: str) -> Iterator[Row | Problem]:

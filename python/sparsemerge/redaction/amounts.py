@@ -9,7 +9,7 @@ from babel import numbers
 from babel.core import get_global
 
 from sparsemerge.redaction.matching import Span, compute_key
-from sparsemerge.redaction.redactor import Replacement
+from sparsemerge.redaction.redactor import Context, Replacement
 
 SIGNIFICANT_DIGIT_COUNT = 3
 # As codes, these are mostly English words in capitals.
@@ -57,6 +57,7 @@ GROUPED_FIGURE = (
 class AmountPseudonymizer:
     """A substitute has the number of digits and the separators of its original, and nothing else of it."""
 
+    uses_context = False
     revision = "amounts"
 
     def __init__(self) -> None:
@@ -79,20 +80,25 @@ class AmountPseudonymizer:
         words = rf"(?<words>\b(?={first_word})(?<!\d[\s-]{{0,3}}){first_word}(?:{connector}{next_word}){{0,30}}+)"
         same_figure = rf"(?=[^()]{{0,60}}\([^()\d]{{0,9}}?(?<same>{FIGURE})|)"
         prefix = rf"(?:{symbol}|\b{bare_name})"
-        self._expression = regex.compile(
+        # Triples the speed: a match begins at a word only if that is a number word, or precedes a number.
+        number_word = first_word.removesuffix(r"\b")
+        word_start = rf"(?<!\p{{L}})\p{{L}}++(?:(?<={number_word})|[\W_]*+(?:\d|{first_word}))"
+        start = rf"(?=[\p{{Sc}}\d.(\u5143\u5186]|{word_start})"
+        alternatives = (
             rf"(?:{symbol}[\s(\[:|*_~+\u2212-]*+|\b{bare_name}\ ?(?=\d|\.\d)(?!{FIGURE}{OTHER_UNIT})){figure}"
             rf"(?:{scale}{RANGE_SEPARATOR}{figure}(?!{OTHER_UNIT}))*"
             rf"|(?<![\d.,]){figure}(?:{scale}{RANGE_SEPARATOR}{figure})?"
-            rf"(?={scale}(?:[.,]-+)?\)?[\s-]*+(?:{qualified_symbol}(?!\s?\.?\d)|{name}))"
+            rf"(?={scale}(?:[.,]-+)?(?:\)(?<=\({FIGURE}{scale}\)))?[\s-]*+(?:{qualified_symbol}(?!\s?\.?\d)|{name}))"
             rf"|(?<figure>{GROUPED_FIGURE})"
             rf"|{words}(?=[\s-]+{currency}|\s*\(\s*(?:{currency}|{FIGURE}{scale}\s*\)?\s*{currency})){same_figure}"
             rf"|{prefix}[\s:(]*+{words}(?!{OTHER_UNIT}){same_figure}"
             # The words can also repeat a figure, as in "$500 (five hundred)".
-            rf"|\((?<={prefix}\s*(?<same>{FIGURE}){scale}(?:/-)?\s*\(|\d\s*{prefix}\s*\()(?i:say|in\s+words)?[\s:]*{words}"
-            rf"(?!{OTHER_UNIT})"
+            rf"|\((?<={prefix}\s*(?<same>{FIGURE}){scale}(?:/-)?\s*\(|\d\s*{prefix}\s*\()"
+            rf"(?i:say|in\s+words)?[\s:]*{words}(?!{OTHER_UNIT})"
         )
+        self._expression = regex.compile(f"{start}(?:{alternatives})")
 
-    def find_replacements(self, text: str) -> list[Replacement]:
+    def find_replacements(self, text: str, context: Context) -> list[Replacement]:
         """An amount in words becomes a figure: that of the same amount in parentheses, if one follows."""
         replacements = []
         for match in self._expression.finditer(text):
@@ -109,4 +115,4 @@ def _create_figure(figure: str, seed: int) -> str:
         random.Random(seed).randrange(10 ** (SIGNIFICANT_DIGIT_COUNT - 1), 10**SIGNIFICANT_DIGIT_COUNT)
     )
     digits = itertools.chain(leading_digits, itertools.repeat("0"))
-    return regex.sub(r"\d", lambda _: next(digits), figure)
+    return regex.sub(r"\d", lambda _: next(digits), regex.sub(r"\s?[\xbc-\xbe]", "", figure))

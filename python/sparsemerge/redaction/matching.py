@@ -19,6 +19,12 @@ KEY_CHARACTER = regex.compile(r"[\p{L}\p{N}\p{M}--\N{MODIFIER LETTER APOSTROPHE}
 UNSPACED_CHARACTER = regex.compile(r"[&\p{Han}\p{Hiragana}\p{Katakana}\p{Hangul}\p{Line_Break=Complex_Context}]")
 WORD_SEPARATOR = regex.compile(r"(?<![-\N{HYPHEN}\N{SOFT HYPHEN}\s])\s")
 LEGAL_FORMS = r"inc|incorporated|corp|corporation|company|co|ltd|limited|l\.?l\.?[cp]|l\.?p|plc|gmbh|ag|s\.?a|[bn]\.?v"
+MODIFIED_LETTER_NAME = regex.compile(r"LATIN SMALL LETTER ([A-Z]) (?:WITH|BAR)")
+LATIN_TRANSLITERATIONS = {"æ": "ae", "œ": "oe", "ð": "d", "þ": "th", "ŋ": "n", "ə": "a"}
+# A text may have a space between these parts of a term, as in "J.Crew", "JCrew" and "3M".
+TERM_PART = regex.compile(r"\p{N}+|\p{Lu}?[\p{Ll}\p{M}]+|(?:\p{Lu}\p{M}*)+(?!\p{Ll})|\p{L}+")
+# It has a final s at any length, as in "IBMs".
+ACRONYM_PLURAL = regex.compile(r"(?:[\p{Lu}\p{N}]\W*){2,}s\W*")
 # The character classes. A word ends where the class changes, except from UPPERCASE to LOWERCASE.
 IGNORED, SEPARATOR, UNSPACED, DIGIT, UPPERCASE, LOWERCASE = range(6)
 
@@ -38,7 +44,13 @@ def _fold_character(character: str) -> str:
     if not KEY_CHARACTER.match(character):
         return ""
     folded = unicodedata.normalize("NFKD", unicodedata.normalize("NFKD", character).upper().casefold())
-    return "".join(KEY_CHARACTER.findall(IGNORED_CHARACTER.sub("", folded)))
+    return "".join(map(_remove_stroke, KEY_CHARACTER.findall(IGNORED_CHARACTER.sub("", folded))))
+
+
+def _remove_stroke(letter: str) -> str:
+    """Unicode decomposes no letter with a stroke, hook or bar, but its name has the base letter."""
+    match = MODIFIED_LETTER_NAME.match(unicodedata.name(letter, ""))
+    return match[1].lower() if match else LATIN_TRANSLITERATIONS.get(letter, letter)
 
 
 @functools.cache
@@ -62,9 +74,14 @@ class TermMatcher:
         word_counts: dict[str, int] = {}
         for term in terms:
             if key := compute_key(term):
-                word_counts[key] = max(word_counts.get(key, 0), len(term.split()))
+                word_count = (
+                    max(len(term.split()), len(TERM_PART.findall(term))) if len(key) <= MINIMUM_SPLIT_LENGTH else 0
+                )
+                has_stem = key[-1] == "s" and (len(key) > MINIMUM_SUFFIXED_LENGTH or ACRONYM_PLURAL.fullmatch(term))
+                for form in [key, key[:-1]] if has_stem else [key]:
+                    word_counts[form] = max(word_counts.get(form, 0), word_count)
         self.keys = sorted(word_counts)
-        self._word_counts = [word_counts[key] for key in self.keys]
+        self.word_counts = [word_counts[key] for key in self.keys]
         self._automaton = AhoCorasick(self.keys, store_patterns=False)
 
     def find_spans(self, text: str) -> list[Span]:
@@ -104,8 +121,8 @@ class TermMatcher:
         candidates, spans = numpy.array(matches), []
         for index, key_start, key_end in candidates[starts[candidates[:, 1]] >= 0].tolist():
             length, start, end = key_end - key_start, int(starts[key_start]), int(ends[key_end])
-            if end < 0 and length >= MINIMUM_SUFFIXED_LENGTH and key[key_end] == "s":
-                end = int(ends[key_end + 1])
+            if end < 0 and key[key_end : key_end + 1] == "s" and (end := int(ends[key_end + 1])) >= 0:
+                end = end if length >= MINIMUM_SUFFIXED_LENGTH or ACRONYM_PLURAL.fullmatch(text[start:end]) else -1
             if end >= 0 and (length >= MINIMUM_SPLIT_LENGTH or self._has_own_spacing(index, text[start:end])):
                 spans.append(Span(start, end))
         return spans
@@ -114,4 +131,5 @@ class TermMatcher:
         """Reports whether `match` has no more words than its term, or is letter-spaced. Hyphenation splits no word."""
         words = WORD_SEPARATOR.split(match)
         is_spelled = len(words) > 2 and all(len(compute_key(word)) <= 1 for word in words)
-        return len(words) <= self._word_counts[index] or is_spelled or bool(UNSPACED_CHARACTER.search(match))
+        is_spelled |= match.isupper() and all(word.endswith(".") for word in words[:-1])  # As in "E. ON".
+        return len(words) <= self.word_counts[index] or is_spelled or bool(UNSPACED_CHARACTER.search(match))

@@ -15,7 +15,7 @@ from spellchecker import SpellChecker
 
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.redaction.matching import LEGAL_FORMS, Span, TermMatcher, compute_key
-from sparsemerge.redaction.redactor import Replacement
+from sparsemerge.redaction.redactor import Context, Replacement
 
 logger = logging.getLogger(__name__)
 
@@ -39,6 +39,7 @@ ROLE = regex.compile(r"(?i)(?:sub-?)?(?:licens|franchis|indemnit|oblig|transfer|
 class NamePseudonymizer:
     """A name that the model finds once is replaced throughout its contract, and so is its short form."""
 
+    uses_context = True
     revision = f"names {MODEL_NAME}"
 
     def __init__(self) -> None:
@@ -61,18 +62,21 @@ class NamePseudonymizer:
         self._faker = Faker("en_US", use_weighting=False)
         self._process_id = os.getpid()
 
-    def find_replacements(self, text: str) -> list[Replacement]:
+    def find_replacements(self, text: str, context: Context) -> list[Replacement]:
         """Returns a replacement for each occurrence of a name."""
         if os.getpid() != self._process_id:  # There is one forked reader per core, and it has no OpenMP threads.
             torch.set_num_threads(1)
-        forms = self._find_forms(text)
-        replacements = []
-        for span in TermMatcher(forms).find_spans(text):
+        if context.names is None:
+            forms = self._find_forms("\n".join(context.texts))
+            context.names = forms, TermMatcher(forms)
+        (forms, matcher), replacements = context.names, []
+        for span in matcher.find_spans(text):
             original = text[span.start : span.end]
             if original.islower() and self._is_ordinary(original):
                 continue
             key = compute_key(original)
-            entity, has_given_name = forms.get(key) or forms[key[:-1]]  # A match may end with a further s.
+            # A match may add or lack a final s.
+            entity, has_given_name = forms.get(key) or forms.get(f"{key}s") or forms[key[:-1]]
             create_substitute = functools.partial(self._create_name, has_given_name, original.isupper())
             replacements.append(Replacement(span, entity, create_substitute))
         return replacements

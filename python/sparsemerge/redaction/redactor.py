@@ -2,10 +2,13 @@
 
 import dataclasses
 import hashlib
+import hmac
 import itertools
 import json
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, Any, Protocol
+
+from ahocorasick_rs import AhoCorasick, MatchKind
 
 from sparsemerge.redaction.matching import Span, TermMatcher
 
@@ -15,9 +18,13 @@ if TYPE_CHECKING:
 REDACTION_MARK = "[REDACTED]"
 # Increase it when the same settings give another text, so that every file is read again.
 RULES_VERSION = 2
-# The values of these keys select a part of the chat template.
-STRUCTURAL_KEYS = {"role", "type", "weight"}
-# A template may render the values of these keys whole, so their own keys and STRUCTURAL_KEYS are text too.
+# These values select a part of the chat template, or are types of JSON Schema. All other values are text.
+STRUCTURAL_VALUES: dict[str, tuple[object, ...]] = {
+    "role": ("system", "user", "assistant", "tool", "ipython"),
+    "type": ("function", "text", "object", "array", "string", "number", "integer", "boolean", "null"),
+    "weight": (0, 1),
+}
+# A template may render the values of these keys whole, so their own keys and STRUCTURAL_VALUES are text too.
 DATA_KEYS = {"arguments", "documents", "chat_template_kwargs"}
 
 
@@ -30,13 +37,22 @@ class Replacement:
     create_substitute: Callable[[int], str] | None = None
 
 
+@dataclasses.dataclass(eq=False)
+class Context:
+    """The `texts` of all records of one contract, and the `names` that NamePseudonymizer has found in them."""
+
+    texts: list[str] = dataclasses.field(default_factory=list)
+    names: tuple[dict[str, tuple[str, bool]], TermMatcher] | None = None
+
+
 class Pseudonymizer(Protocol):
     """Finds one kind of entity. `revision` changes whenever its results can."""
 
     revision: str
+    uses_context: bool
 
-    def find_replacements(self, text: str) -> list[Replacement]:
-        """Returns replacements in any order. They may overlap."""
+    def find_replacements(self, text: str, context: Context) -> list[Replacement]:
+        """Returns replacements for `text`, which is part of `context`, in any order. They may overlap."""
 
 
 class Redactor:
@@ -44,51 +60,93 @@ class Redactor:
 
     Attributes:
         revision: Identifies the settings, and is empty if they change no text.
+        uses_context: Whether the records of a contract must pass through attach_contexts.
     """
 
     def __init__(self, terms: Sequence[str] = (), pseudonymizers: Sequence[Pseudonymizer] = ()) -> None:
         self._matcher = TermMatcher(terms)
         self._pseudonymizers = pseudonymizers
-        settings = json.dumps([RULES_VERSION, self._matcher.keys, [item.revision for item in pseudonymizers]])
+        self.uses_context = any(item.uses_context for item in pseudonymizers)
+        revisions = [item.revision for item in pseudonymizers]
+        settings = json.dumps([RULES_VERSION, self._matcher.keys, self._matcher.word_counts, revisions])
         self.revision = hashlib.sha256(settings.encode()).hexdigest()[:16] if terms or pseudonymizers else ""
 
-    def redact_contract(self, contract: "Contract") -> "Contract":
-        """Returns `contract` with every trained field redacted. The result depends only on its text."""
+    def redact_contract(self, contract: "Contract", key: bytes | None = None) -> "Contract":
+        """Returns `contract` with every trained field redacted.
+
+        With the member's secret `key`, an entity has one substitute in all records of a `group`.
+        """
         if not self.revision:
             return contract
-        if contract.objective == "text":
-            return dataclasses.replace(contract, text=self.redact_texts([contract.text])[0])
-        record, texts = json.loads(contract.text), list[str]()
-
-        def collect_text(text: str) -> str:
-            texts.append(text)
-            return text
-
-        _map_texts(record, collect_text)
-        if (redacted_texts := self.redact_texts(texts)) == texts:
-            return contract
-        results = iter(redacted_texts)
-        redacted_record = _map_texts(record, lambda _: next(results))
-        return dataclasses.replace(contract, text=json.dumps(redacted_record, ensure_ascii=False))
+        texts = list_texts(contract)
+        text = "\n".join(texts)
+        replacements = self._find_replacements(text, contract.context or Context(texts))
+        group_key = hmac.digest(key, ascii(contract.group).encode(), "sha256") if key and contract.group else None
+        substitutes = _create_substitutes(text, replacements, group_key)
+        redacted_texts = _replace_spans(texts, replacements, substitutes)
+        redacted_text = contract.text if redacted_texts == texts else _join_texts(contract, redacted_texts)
+        pseudonyms = tuple(sorted(set(substitutes) - {REDACTION_MARK}))
+        return dataclasses.replace(contract, text=redacted_text, substitutes=pseudonyms, context=None)
 
     def redact_texts(self, texts: Sequence[str]) -> list[str]:
         """Redacts the consecutive parts of one contract. A term may continue in the next part."""
-        text = "\n".join(texts)
+        replacements = self._find_replacements(text := "\n".join(texts), Context([text]))
+        return _replace_spans(texts, replacements, _create_substitutes(text, replacements, None))
+
+    def _find_replacements(self, text: str, context: Context) -> list[Replacement]:
         replacements = [Replacement(span) for span in self._matcher.find_spans(text)]
-        replacements += [item for finder in self._pseudonymizers for item in finder.find_replacements(text)]
-        replacements = _merge_replacements(replacements)
-        substitutes = _create_substitutes(text, replacements)
-        results, index, start = [], 0, 0
-        for part in texts:
-            pieces, end, position = [], start + len(part), start
-            while index < len(replacements) and (span := replacements[index].span).start < end:
-                pieces += [text[position : span.start], substitutes[index]]
-                if (position := span.end) > end:
-                    break
-                index += 1
-            results.append("".join([*pieces, text[position:end]]))
-            start = end + 1
-        return results
+        replacements += [item for finder in self._pseudonymizers for item in finder.find_replacements(text, context)]
+        return _merge_replacements(replacements)
+
+
+def mask_substitutes(text: str, substitutes: Iterable[str]) -> str:
+    """Replaces each of `substitutes` with REDACTION_MARK, because they differ between the drafts of one contract."""
+    if not (patterns := list(substitutes)):
+        return text
+    pieces, position = [], 0
+    for _, start, end in AhoCorasick(patterns, matchkind=MatchKind.LeftmostLongest).find_matches_as_indexes(text):
+        if not (text[start - 1 : start].isdigit() or text[end : end + 1].isdigit()):
+            pieces += [text[position:start], REDACTION_MARK]
+            position = end
+    return "".join([*pieces, text[position:]])
+
+
+def list_texts(contract: "Contract") -> list[str]:
+    """Returns the texts of its trained fields."""
+    if contract.objective == "text":
+        return [contract.text]
+    texts = []
+
+    def collect_text(text: str) -> str:
+        texts.append(text)
+        return text
+
+    _map_texts(json.loads(contract.text), collect_text)
+    return texts
+
+
+def _join_texts(contract: "Contract", texts: list[str]) -> str:
+    """Returns the `text` that `contract` has with `texts` in place of the result of list_texts."""
+    if contract.objective == "text":
+        return texts[0]
+    results = iter(texts)
+    return json.dumps(_map_texts(json.loads(contract.text), lambda _: next(results)), ensure_ascii=False)
+
+
+def _replace_spans(texts: Sequence[str], replacements: list[Replacement], substitutes: list[str]) -> list[str]:
+    """The spans refer to `texts` joined by line breaks."""
+    text = "\n".join(texts)
+    results, index, start = [], 0, 0
+    for part in texts:
+        pieces, end, position = [], start + len(part), start
+        while index < len(replacements) and (span := replacements[index].span).start < end:
+            pieces += [text[position : span.start], substitutes[index]]
+            if (position := span.end) > end:
+                break
+            index += 1
+        results.append("".join([*pieces, text[position:end]]))
+        start = end + 1
+    return results
 
 
 def _merge_replacements(replacements: list[Replacement]) -> list[Replacement]:
@@ -104,14 +162,20 @@ def _merge_replacements(replacements: list[Replacement]) -> list[Replacement]:
     return merged
 
 
-def _create_substitutes(text: str, replacements: list[Replacement]) -> list[str]:
-    """The seeds depend only on the text that remains, so a substitute cannot confirm a guess of its original."""
+def _create_substitutes(text: str, replacements: list[Replacement], group_key: bytes | None) -> list[str]:
+    """The seeds depend on the secret `group_key`, or else only on the text that remains.
+
+    So a substitute cannot confirm a guess of its original.
+    """
     if not any(item.create_substitute for item in replacements):
         return [REDACTION_MARK] * len(replacements)
     offsets = [0, *itertools.chain.from_iterable((item.span.start, item.span.end) for item in replacements), len(text)]
     remainder = "\0".join(text[start:end] for start, end in zip(offsets[::2], offsets[1::2], strict=True))
     first_seed = int.from_bytes(hashlib.sha256(remainder.encode(errors="surrogatepass")).digest()[:8])
     seeds: dict[str, int] = {}
+    if group_key:
+        entities = {item.entity for item in replacements}
+        seeds = {entity: int.from_bytes(hmac.digest(group_key, entity.encode(), "sha256")[:8]) for entity in entities}
     return [
         item.create_substitute(seeds.setdefault(item.entity, first_seed + len(seeds)))
         if item.create_substitute
@@ -120,14 +184,16 @@ def _create_substitutes(text: str, replacements: list[Replacement]) -> list[str]
     ]
 
 
-def _map_texts(value: Any, convert: Callable[[str], str], is_data: bool = False) -> Any:
+def _map_texts(value: Any, convert: Callable[[str], str], is_data: bool = False, has_text_keys: bool = False) -> Any:
     """Applies `convert` to each text of a record. Below DATA_KEYS, that includes the keys and the numbers."""
     match value:
         case dict() if is_data:
             return {convert(key): _map_texts(item, convert, is_data) for key, item in value.items()}
         case dict():
             return {
-                key: item if key in STRUCTURAL_KEYS else _map_texts(item, convert, key in DATA_KEYS)
+                convert(key) if has_text_keys else key: item
+                if item in STRUCTURAL_VALUES.get(key, ())
+                else _map_texts(item, convert, key in DATA_KEYS, key == "properties")
                 for key, item in value.items()
             }
         case list():

@@ -12,12 +12,14 @@ from pathlib import Path
 
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.redaction.redactor import Pseudonymizer, Redactor
+from sparsemerge.redaction.stored_terms import list_deleted_terms
 from sparsemerge.redaction.term_list import read_terms
 
 logger = logging.getLogger(__name__)
 
 LIST_PREFIX, PSEUDONYM_PREFIX = "redact:", "pseudonymize:"
 PSEUDONYM_KINDS = ("amounts", "names")
+CACHED_LIST_COUNT = 16
 
 # The path of a list, and the fields of its status that a change of the file changes.
 ListVersion = tuple[Path, tuple[int, ...]]
@@ -61,12 +63,13 @@ def is_redaction_line(line: str) -> bool:
     return line.startswith((LIST_PREFIX, PSEUDONYM_PREFIX))
 
 
-def load_redactor(lines: Iterable[str]) -> Redactor:
+def load_redactor(lines: Iterable[str], directory: Path | None = None, is_writable: bool = False) -> Redactor:
     """Returns the redactor for the current content of the lists among `lines`. It reads only lists that have changed.
 
+    With the member's `directory`, it also redacts the terms that were deleted from them: see list_deleted_terms.
     Raises SparsemergeError if a list is missing or invalid.
     """
-    versions, kinds = set[ListVersion](), set[str]()
+    versions, kinds = dict[str, ListVersion](), set[str]()
     for line in filter(is_redaction_line, lines):
         value = line.partition(":")[2].strip()
         if line.startswith(PSEUDONYM_PREFIX):
@@ -81,17 +84,27 @@ def load_redactor(lines: Iterable[str]) -> Redactor:
                 f"cannot read the list of --redact {value}: {error.strerror}; restore it or, to train without it, "
                 f"add the line `lifted: {line}` to exclusions.txt in place of `{line}`"
             ) from None
-        versions.add((Path(value), (status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)))
-    return _create_redactor(tuple(sorted(versions)), tuple(sorted(kinds)))
+        versions[line] = Path(value), (status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
+    deleted_terms = set[str]()
+    if directory:
+        terms_by_line = {line: _read_list(version) for line, version in versions.items()}
+        deleted_terms = list_deleted_terms(directory, terms_by_line, is_writable)
+    return _create_redactor(frozenset(versions.values()), frozenset(deleted_terms), tuple(sorted(kinds)))
 
 
-@functools.lru_cache(maxsize=2)  # One for the flags, and one for all stored lines.
-def _create_redactor(versions: tuple[ListVersion, ...], kinds: tuple[str, ...]) -> Redactor:
-    terms = []
-    for path, _ in versions:
-        terms += (list_terms := read_terms(path))
-        logger.info("redacting the %d terms of %s", len({term.strip() for term in list_terms} - {""}), path)
-    return Redactor(terms, [_load_pseudonymizer(kind) for kind in kinds])
+@functools.lru_cache(maxsize=3)  # For the flags, and for all stored lines with and without deleted terms.
+def _create_redactor(
+    versions: frozenset[ListVersion], deleted_terms: frozenset[str], kinds: tuple[str, ...]
+) -> Redactor:
+    terms = deleted_terms.union(*map(_read_list, versions))
+    return Redactor(list(terms), [_load_pseudonymizer(kind) for kind in kinds])
+
+
+@functools.lru_cache(maxsize=CACHED_LIST_COUNT)
+def _read_list(version: ListVersion) -> frozenset[str]:
+    terms = frozenset(term.strip() for term in read_terms(version[0])) - {""}
+    logger.info("redacting the %d terms and spellings of %s", len(terms), version[0])
+    return terms
 
 
 @functools.cache

@@ -1,0 +1,30 @@
+# Reading tables, emails and names without guessing
+
+Each reader guessed once, and a wrong guess either lost a file or let an excluded record through. Three rules replace the guesses.
+
+## A dialect must fit the whole file
+
+The header is the first row that names a trained column. A row below others counts only if those cannot be the start of a table, so that "Review of contract text" in a billing
+export is no header. The quoting is the first of four (standard, Spark's backslashes, none, none with backslashes) under which every row has the header's width.
+If none fits, the standard one reports the rows that do not. Choosing the dialect with the fewest errors was rejected: without quoting, the inner lines of a damaged
+file's cells become rows that lack their client.
+
+Of 400 files of 12 CUAD contracts or clauses, with four delimiters, five headers and three encodings, all were read exactly; one had a warning about its code page.
+
+The round trips found these mistakes in the first version:
+
+- `escapechar` of Python's `csv` removes every backslash, so it silently accepted unquoted files with Windows paths.
+- Tolerating empty cells at the end of a row cut the final comma from the texts of a one-column file.
+- The header `\ttext` of a pandas series also names a text column when it is split at commas.
+
+## An ambiguity gives a record the fields of every reading
+
+A quoted cell of several lines can be valid without quoting too. A name in a ZIP file, a raw email header or a short table does not show its code page.
+No choice is safe there, and refusing would lose ordinary files. So the text comes from the likeliest reading, and exclusions match all of them. Bytes of an unknown encoding
+travel as surrogate escapes, and `list_spellings` decodes them in 37 code pages. A false match needs a pattern that equals another client's name in a wrong code page.
+A `--redact` list takes the union too, without short decodings that have symbols, since their remaining letters can be an ordinary word.
+
+## Values are normalized in one module
+
+`spellings.py` serves paths, cells, nested values and headers. It errs toward withholding: `matter=7.10` also withholds matter 7.1, because a float cannot tell them apart.
+Commas do not split a cell unless it has an address, or `client=Acme` would match "Acme, Inc.".

@@ -1,0 +1,70 @@
+"""Redaction applies to whole contracts and to all terms that a list has had."""
+
+import json
+import random
+import re
+from pathlib import Path
+
+import pytest
+from scan_arguments import create_arguments
+from test_excluded_text import print_texts, write_text
+from test_exclusions import EXCLUSIONS_PATH, PUBLIC, enter_directory, scan_texts
+
+from sparsemerge.commands.scan import open_corpus
+
+__all__ = ["enter_directory"]
+
+CLAUSES = [
+    "Vanterra shall pay $48,500,000 on closing.",
+    'This Agreement is between Vanterra Holdings, Inc. ("Vanterra") and Margaret Okonkwo. The price is $48,500,000.',
+    "Okonkwo owes $1,250 or at most $48,500,000.",
+]
+
+
+def write_records(name, pairs):
+    Path("data", name).write_text("\n".join(json.dumps({"contract": group, "text": text}) for group, text in pairs))
+
+
+def test_records_of_a_contract_share_their_pseudonyms():
+    write_records("a.jsonl", [(group, f"{group}: {text}") for text in CLAUSES for group in ("K1", "K2")])
+    write_records("b.jsonl", [("K1", "K1: Liability ends at $48,500,000.")])
+    texts = scan_texts(pseudonymize=["names", "amounts"]) - PUBLIC
+    assert len(texts) == 7 and not re.search("Vanterra|Okonkwo", "".join(texts))
+    prices = []
+    for group in ("K1", "K2"):
+        text = "\n".join(text for text in texts if text.startswith(group))
+        assert re.search(r"(\w+) shall pay", text)[1] == re.search(r'\("(\w+)"\)', text)[1]
+        prices.append(set(re.findall(r"\$\d\d,\d{3},\d{3}", text)))
+    assert [len(items) for items in prices] == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, reason="a name is shared only among the records of one file")
+def test_name_is_replaced_in_the_records_of_another_file():
+    write_records("a.jsonl", [("K1", 'This Agreement is made with Zanzibar Holdings Ltd ("Zanzibar").')])
+    write_records("b.jsonl", [("K1", "Zanzibar shall pay on closing.")])
+    assert "Zanzibar" not in "".join(scan_texts(pseudonymize=["names"]))
+
+
+@pytest.mark.parametrize("has_groups", [False, True])
+def test_drafts_with_different_pseudonyms_are_one_privacy_unit(has_groups):
+    generator = random.Random(0)
+    schedule = " ".join(f"item {row} costs ${generator.randrange(1000, 90000):,} net" for row in range(80))
+    for draft in range(5):
+        if has_groups:
+            write_records(f"{draft}.jsonl", [(f"K{draft}", f"Draft {draft}: {schedule}")])
+        else:
+            write_text(f"data/{draft}.txt", f"Draft {draft}: {schedule}")
+    with open_corpus(create_arguments(pseudonymize=["amounts"])) as corpus:
+        assert len(corpus.list_privacy_units("text", are_distinct=False)) <= len(PUBLIC) + 1
+
+
+def test_deleted_term_is_redacted_until_its_list_is_lifted(capfd, caplog):
+    write_text("data/a.txt", "Acme pays Bolt")
+    (path := Path("terms.txt").absolute()).write_text("Acme\nBolt\n")
+    EXCLUSIONS_PATH.write_text(f"redact: {path}\n")
+    assert scan_texts() == PUBLIC | {"[REDACTED] pays [REDACTED]"}
+    path.write_text("Bolt\n")
+    assert print_texts(capfd) == scan_texts() == PUBLIC | {"[REDACTED] pays [REDACTED]"}
+    assert "1 terms were deleted" in caplog.text
+    EXCLUSIONS_PATH.write_text(f"lifted: redact: {path}\n")
+    assert scan_texts(redact=[path]) == scan_texts(redact=[path]) == PUBLIC | {"Acme pays [REDACTED]"}
