@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -115,6 +116,24 @@ func (c *Client) SetCoordinators(addresses []string) {
 	if !slices.Contains(addresses, c.current) {
 		c.current = c.initial
 	}
+}
+
+// FollowCoordinators is SetCoordinators for the addresses of a view. It keeps the earlier ones too until a coordinator has
+// answered at one of addresses, because nobody could correct a wrong list afterwards.
+func (c *Client) FollowCoordinators(ctx context.Context, addresses []string) {
+	if len(addresses) == 0 || slices.Contains(addresses, c.getAddress()) {
+		c.SetCoordinators(addresses)
+		return
+	}
+	c.SetCoordinators(slices.Compact(slices.Sorted(slices.Values(slices.Concat(addresses, c.GetCoordinators())))))
+	c.searches.DoChan("follow "+strings.Join(addresses, " "), func() (any, error) {
+		ctx, cancel := context.WithTimeout(ctx, probeStallTimeout)
+		defer cancel()
+		if c.probeServer(ctx, addresses[rand.IntN(len(addresses))]) {
+			c.SetCoordinators(addresses)
+		}
+		return nil, nil
+	})
 }
 
 // GetCoordinators returns the addresses in use.

@@ -109,7 +109,7 @@ func (a *runAgent) restoreFirstRun(ctx context.Context, view *timedView) error {
 	if !run.hasTrained() || isFilePresent(filepath.Join(a.store.directory, firstRunFileName)) {
 		return nil
 	}
-	if err := a.restoreSpecification(ctx, run); !protocol.IsConclusive(err) {
+	if err := a.restoreSpecification(ctx, *run); !protocol.IsConclusive(err) {
 		return err
 	}
 	a.store.transitionMutex.Lock()

@@ -30,7 +30,7 @@ func (a *runAgent) watchView(ctx context.Context) {
 		}
 		view, err := a.pollView(ctx, tag)
 		if err == nil {
-			err = a.publishView(view, earlierMark)
+			err = a.publishView(ctx, view, earlierMark)
 		}
 		if tag = view.Tag; err == nil && view.Run.IsZero() && a.production != nil {
 			tag = ""
@@ -60,7 +60,7 @@ func (a *runAgent) waitForExperiment(ctx context.Context, earlier *timedView) {
 }
 
 // publishView takes the mark that was recorded before the request for view.
-func (a *runAgent) publishView(view client.View, earlierMark *protocol.StateMark) error {
+func (a *runAgent) publishView(ctx context.Context, view client.View, earlierMark *protocol.StateMark) error {
 	a.tasks.versionFloor.CompareAndSwap(nil, &runVersion{view.Run, view.Version}) // No earlier process has seen a later version.
 	a.marks.observeView(view, earlierMark)
 	previous := a.store.view.Swap(&timedView{View: view, receiveTime: time.Now()})
@@ -75,10 +75,9 @@ func (a *runAgent) publishView(view client.View, earlierMark *protocol.StateMark
 	}
 	a.store.changes.NotifySubscribers()
 	revocations, isChanged := a.storedRevocations.ComputeUnion(view.Revocations)
-	if len(view.Coordinators) > 0 && !slices.Equal(slices.Sorted(slices.Values(view.Coordinators)), slices.Sorted(slices.Values(a.cluster.GetCoordinators()))) {
-		a.cluster.SetCoordinators(view.Coordinators)
-		isChanged = true
-	}
+	a.cluster.FollowCoordinators(ctx, view.Coordinators)
+	coordinators := slices.Sorted(slices.Values(a.cluster.GetCoordinators()))
+	isChanged = isChanged || !slices.Equal(coordinators, slices.Sorted(slices.Values(a.storedCoordinators)))
 	if !isChanged || a.store.experiment != "" { // Only the production run's agent writes the file.
 		return nil
 	}
@@ -86,11 +85,11 @@ func (a *runAgent) publishView(view client.View, earlierMark *protocol.StateMark
 	if err != nil {
 		return err
 	}
-	stored.Coordinators, stored.Revocations = a.cluster.GetCoordinators(), revocations
+	stored.Coordinators, stored.Revocations = coordinators, revocations
 	if err := stored.saveConfig(a.store.directory); err != nil {
 		return err
 	}
-	a.storedRevocations = revocations
+	a.storedCoordinators, a.storedRevocations = coordinators, revocations
 	return nil
 }
 

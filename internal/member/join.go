@@ -192,7 +192,7 @@ func (a *runAgent) submitOutbox(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
 	polled, err := a.cluster.PollView(ctx, "", protocol.ReadinessIdle)
-	if err != nil || a.publishView(polled, nil) != nil {
+	if err != nil || a.publishView(ctx, polled, nil) != nil {
 		return
 	}
 	view := a.store.view.Load()

@@ -1,6 +1,7 @@
 package member_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -172,4 +173,21 @@ func TestAgentRefusesAnOlderVersionAndAnEarlierRun(t *testing.T) {
 	m.trainRounds(1)
 	m.checkConservation()
 	checkRefusal("has already left")
+}
+
+func TestDamagedSpecificationIsDownloadedAgain(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(nil)
+	m.startAgent()
+	path := m.waitForTask().SpecificationPath
+	expected, err := os.ReadFile(path)
+	require.NoError(t, err)
+	m.agent.KillProcess()
+	require.NoError(t, os.WriteFile(path, bytes.Replace(expected, []byte("lora_A"), []byte("lora_B"), 1), 0o600))
+	m.startAgent()
+	actual, err := os.ReadFile(m.waitForTask().SpecificationPath)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }

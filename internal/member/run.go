@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
 )
@@ -50,7 +51,7 @@ func getTrainerPrivacy(view client.View) protocol.Privacy {
 func (a *runAgent) enterRun(ctx context.Context, view *timedView) error {
 	current := a.store.getState()
 	if current.Run.ID == view.Run && current.Run.Member == view.Member.ID {
-		return a.restoreSpecification(ctx, &current.Run)
+		return a.restoreSpecification(ctx, current.Run)
 	}
 	if slices.Contains(current.RetiredRuns, view.Run) {
 		return fmt.Errorf("the cluster offers run %s, which this member has already left for a later run; "+
@@ -89,17 +90,17 @@ func (a *runAgent) enterRun(ctx context.Context, view *timedView) error {
 	})
 }
 
-func (a *runAgent) restoreSpecification(ctx context.Context, run *runState) error {
-	if a.store.hasSpecification(run) {
+func (a *runAgent) restoreSpecification(ctx context.Context, run runState) error {
+	if a.store.hasSpecification(&run) && !run.Specification.IsZero() {
 		return nil
 	}
-	if _, err := a.storeSpecification(ctx, run); err != nil {
+	if _, err := a.storeSpecification(ctx, &run); err != nil {
 		return err
 	}
-	a.store.changes.NotifySubscribers()
-	return nil
+	return a.store.changeState("specification", func(next *state) []LedgerRecord { next.Run.Specification = run.Specification; return nil })
 }
 
+// storeSpecification writes the file, and sets run.Specification.
 func (a *runAgent) storeSpecification(ctx context.Context, run *runState) (protocol.Specification, error) {
 	specification, encoded, err := a.cluster.GetSpecification(ctx, run.ID)
 	if err != nil {
@@ -111,5 +112,6 @@ func (a *runAgent) storeSpecification(ctx context.Context, run *runState) (proto
 	if err := durable.MakeDirectory(a.store.tensorDirectory); err != nil { // It may have been deleted to free a disk.
 		return specification, err
 	}
+	run.Specification = digest.ComputeSHA256(encoded)
 	return specification, durable.WriteFile(a.store.getSpecificationPath(run), encoded)
 }

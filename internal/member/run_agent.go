@@ -43,8 +43,9 @@ type runAgent struct {
 	production *runAgent
 	handler    http.Handler
 	isStopping atomic.Bool
-	// storedRevocations are those in ConfigFileName. Only watchView uses them.
-	storedRevocations protocol.Revocations
+	// storedCoordinators and storedRevocations are those in ConfigFileName. Only watchView uses them.
+	storedCoordinators []string
+	storedRevocations  protocol.Revocations
 }
 
 // openRun deletes the run's obsolete files. It starts no activity.
@@ -72,7 +73,8 @@ func (a *agent) newRunAgent(store *runStore, retries *retryLoops, cluster *clien
 	key, marks, planner := a.key, a.marks, new(schedule.Planner)
 	r := &runAgent{
 		key: key, config: a.config, cluster: cluster, planner: planner, store: store, marks: marks, retries: retries,
-		barrier: &sendBarrier{directory: store.runDirectory}, policy: &policyChecker{store: store, config: a.config}, storedRevocations: a.config.Load().Revocations,
+		barrier: &sendBarrier{directory: store.runDirectory}, policy: &policyChecker{store: store, config: a.config},
+		storedCoordinators: a.config.Load().Coordinators, storedRevocations: a.config.Load().Revocations,
 	}
 	r.production = a.runs[""]
 	guard := &sendGuard{store: store, restrictions: a.restrictions, barrier: r.barrier, policy: r.policy}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member/outbox"
 )
@@ -39,9 +40,11 @@ type state struct {
 
 // runState is the state of the current run of one name. ID is zero before the first run.
 type runState struct {
-	ID                protocol.RunID         `json:"id"`
-	Member            uint32                 `json:"member"`
-	ParameterCount    int                    `json:"parameter_count"`
+	ID             protocol.RunID `json:"id"`
+	Member         uint32         `json:"member"`
+	ParameterCount int            `json:"parameter_count"`
+	// Specification is the digest of that file. It is zero up to format version 4.
+	Specification     digest.Digest          `json:"specification,omitzero"`
 	CoordinateMap     protocol.BlobReference `json:"coordinate_map,omitzero"`
 	CoordinateMapHead protocol.BlobReference `json:"coordinate_map_head,omitzero"`
 

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/platform/durable"
 	"sparsemerge/internal/platform/wait"
 )
@@ -119,13 +120,17 @@ func newRunStore(shared *stateStore, experiment string) *runStore {
 	return s
 }
 
-// cleanDirectory deletes the files of interrupted steps.
+// cleanDirectory deletes the files of interrupted steps, and a damaged specification.
 func (s *runStore) cleanDirectory() error {
 	if err := cmp.Or(durable.MakeDirectory(s.tensorDirectory), os.Chmod(s.tensorDirectory, 0o700)); err != nil {
 		return err
 	}
 	names, err := fs.Glob(os.DirFS(s.tensorDirectory), "*")
-	removeOtherFiles(s.tensorDirectory, names, &s.getState().Run)
+	run := &s.getState().Run
+	removeOtherFiles(s.tensorDirectory, names, run)
+	if content, err := os.ReadFile(s.getSpecificationPath(run)); err == nil && !run.Specification.IsZero() && digest.ComputeSHA256(content) != run.Specification {
+		return os.Remove(s.getSpecificationPath(run))
+	}
 	return err
 }
 

@@ -23,7 +23,7 @@ func TestTaskOfALaggingMemberNamesNoOlderVersionThanAnEarlierTaskCould(t *testin
 			Round: &protocol.Descriptor{Round: test.viewVersion + 1, Overlap: true},
 		}
 		view.Member.Weight, view.Member.StateMark = 1, new(protocol.StateMark)
-		require.NoError(t, a.publishView(view, nil))
+		require.NoError(t, a.publishView(t.Context(), view, nil))
 		current := &state{Run: runState{Version: &localVersion{Number: test.localVersion}}}
 		a.tasks.versions.verified.Store(current.Run.Version)
 		var actual uint32

@@ -124,3 +124,26 @@ func TestClientWithoutACertificateGetsOnlyHealthChecks(t *testing.T) {
 		}
 	}
 }
+
+func TestMembersSurviveAWrongMemberAddress(t *testing.T) {
+	t.Parallel()
+	c, firms := startStoreTraining(t, 3, 0)
+	content, err := os.ReadFile(c.getPath("cluster", "cluster.toml"))
+	require.NoError(t, err)
+	for _, address := range []string{c.reserveAddress(), c.cluster.Coordinators[0].Address} {
+		c.writeFile("cluster/cluster.toml", fmt.Sprintf("member_address = %q\n%s", address, content))
+		c.runCommand("cluster", "renew")
+		for _, node := range c.cluster.Coordinators {
+			require.NoError(t, node.StopProcess())
+			require.NoError(t, node.StartProcess())
+			c.runCommand("cluster", "wait")
+		}
+		c.trainRound(firms...)
+		c.trainRound(firms...)
+	}
+	c.waitUntil(func(collector *assert.CollectT) {
+		config, err := member.LoadConfig(firms[0].directory)
+		require.NoError(collector, err)
+		require.Equal(collector, []string{c.cluster.Coordinators[0].Address}, config.Coordinators)
+	})
+}
