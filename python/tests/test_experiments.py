@@ -55,8 +55,9 @@ def test_trainer_refuses_an_unknown_experiment_and_creates_no_directory(consorti
     data_path = tmp_path / "data"
     data_path.mkdir()
     (data_path / "lease.txt").write_text("The tenant pays the rent monthly. " * 40)
-    assert consortium.start_trainer("firm", data_path, "--run=trail").wait(TIMEOUT_SECONDS) == 1
-    assert 'no experiment "trail"; its experiments are ["trial"]' in consortium.read_log("firm")
+    for name, flags in {"trail": [], "tiral": ["--scan-only"]}.items():
+        assert consortium.start_trainer("firm", data_path, f"--run={name}", *flags).wait(TIMEOUT_SECONDS) == 1
+        assert f'no experiment "{name}"; its experiments are ["trial"]' in consortium.read_log("firm")
     assert not (directory / "experiments").exists()
 
 

@@ -120,14 +120,21 @@ def run_trainer() -> None:
     """Runs the trainer that the command line describes."""
     arguments = create_parser().parse_args()
     os.umask(0o077)
-    if arguments.scan_only or arguments.print_text:
-        if arguments.epsilon is not None or arguments.no_epsilon:
-            raise SparsemergeError("a scan does not store --epsilon or --no-epsilon; pass it when you start training")
+    is_scan = arguments.scan_only or arguments.print_text
+    if is_scan and (arguments.epsilon is not None or arguments.no_epsilon):
+        raise SparsemergeError("a scan does not store --epsilon or --no-epsilon; pass it when you start training")
+    if not is_scan:
+        use_member_proxy(arguments.directory)
+    uses_run_directory = not is_scan or (is_member_directory(arguments.directory) and not arguments.print_text)
+    if (
+        uses_run_directory
+        and arguments.experiment
+        and not get_run_directory(arguments.directory, arguments.experiment).exists()
+    ):
+        run_preflight(arguments.directory, arguments.experiment)  # A mistyped name must not leave a directory.
+    if is_scan:
         run_scan(arguments)
         return
-    use_member_proxy(arguments.directory)
-    if arguments.experiment and not get_run_directory(arguments.directory, arguments.experiment).exists():
-        run_preflight(arguments.directory, arguments.experiment)  # A mistyped name must not leave a directory.
     run_directory = create_run_directory(arguments.directory, arguments.experiment)
     barrier = SendBarrier(run_directory)
     is_main_process = os.environ.get("RANK", "0") == "0"

@@ -77,7 +77,7 @@ CREATE VIEW passages AS SELECT samples.rowid AS rowid, contract, file, objective
     CAST(substr(content, 1, byte_count) AS TEXT) AS text
     FROM samples CROSS JOIN slots ON slots.id = slot LEFT JOIN copies USING (contract);
 """
-# A problem has a `group_key` if it withholds all records of that group. `read_count` is the number of results of a file
+# A problem has a `group_key` if it withholds all records of that group. `read_count` counts the added parts of a file
 # whose reading was interrupted, and otherwise NULL. Conversations with one digest can differ in their other fields:
 # `chat_sources` has the file that supplied the stored ones, and their digest, or 0 without any.
 # A record of a group has its pseudonyms in `substitutes`, one per line.

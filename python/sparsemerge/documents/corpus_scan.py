@@ -17,6 +17,7 @@ from sparsemerge.documents.corpus_units import CHECKSUM_SHIFT, assign_units, get
 from sparsemerge.documents.evaluation_store import share_evaluation_set
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.fingerprints import compute_group_key, compute_key, compute_key_digest
+from sparsemerge.documents.parallel_reading import Progress
 from sparsemerge.documents.selection import Candidate, Selection
 from sparsemerge.documents.signatures import get_signature, list_signatures
 from sparsemerge.documents.similarity import compute_sketch
@@ -42,6 +43,17 @@ class _IndexedContract:
     sketch: bytes | None
 
 
+@dataclasses.dataclass
+class _OpenFile:
+    """The row of `files` whose results are being added."""
+
+    id: int | None = None
+    signature: str | None = None
+    contract_count: int = 0
+    has_records: bool = False
+    is_retried: bool = False
+
+
 class CorpusScan:
     """Applies `selection` to `database`. An interrupted scan resumes."""
 
@@ -49,6 +61,8 @@ class CorpusScan:
         self._database, self._selection = database, selection
         self._removed_digests = list[int]()
         self._has_outdated_files = False
+        self._file, self._commit_time = _OpenFile(), time.monotonic()
+        self._read_counts = dict[Path, int]()  # Of the unchanged files whose reading was interrupted.
 
     def read_files(self, may_be_read: Callable[[bytes], bool]) -> None:
         """Reads new and changed files, and forgets removed and excluded ones. Reports each that may not be read."""
@@ -60,18 +74,25 @@ class CorpusScan:
         signatures = collections.deque[str | None]()
         with self._update_contracts():
             self._invalidate_files()
-            scan, commit_time = self._database.query_number("SELECT max(scan) FROM files") + 1, time.monotonic()
+            scan = self._database.query_number("SELECT max(scan) FROM files") + 1
             items = self._list_changed_files(scan, may_be_read, signatures)
-            for path, results in self._selection.read_candidates(items, _index_contract):
+            progress = Progress(lambda path: self._read_counts.pop(path, 0), self._commit_if_due)
+            for path, results in self._selection.read_candidates(items, _index_contract, progress):
                 self._add_file(path, signatures.popleft(), scan, results)
-                if time.monotonic() - commit_time > COMMIT_INTERVAL_SECONDS:
-                    self._database.commit()
-                    commit_time = time.monotonic()
+                self._commit_if_due(None)
             paths = self._selection.paths
             condition = "scan != ?" if paths is None else "scan != ? AND path = ?"
             rows = [(scan,)] if paths is None else [(scan, path) for path in paths]
             self._database.executemany(INSERT_ABSENT_FILES.format(condition), rows)
             self._database.executemany(f"DELETE FROM files WHERE {condition}", rows)
+
+    def _commit_if_due(self, read_count: int | None) -> None:
+        """`read_count` is the number of parts of the open file that were added, or None between two files."""
+        if time.monotonic() - self._commit_time > COMMIT_INTERVAL_SECONDS:
+            if read_count is not None:
+                self._update_file(read_count)
+            self._database.commit()
+            self._commit_time = time.monotonic()
 
     def drop_files(self, file_ids: Iterable[int]) -> None:
         """Reports the files as skipped."""
@@ -153,17 +174,20 @@ class CorpusScan:
         self, scan: int, may_be_read: Callable[[bytes], bool], signatures: collections.deque[str | None]
     ) -> Iterator[Path | Problem]:
         """Appends the signature of each item before its read. Marks the unchanged files as seen by `scan`."""
-        query = "SELECT id, signature, contract_count, is_retried FROM files WHERE path = ?"
+        query = "SELECT id, signature, contract_count, is_retried, read_count FROM files WHERE path = ?"
         approvals_query = "SELECT key, is_given FROM approvals WHERE file = ?"
         pairs = _add_signatures(self._selection.list_files())
         for item, signature in iterate_in_access_thread(pairs, LISTING_BATCH_SIZE):
             if isinstance(item, Path):
                 row = self._database.execute(query, [path := os.fsencode(item)]).fetchone()
-                file_id, old_signature, contract_count, is_retried = row or [None] * 4
+                file_id, old_signature, contract_count, is_retried, read_count = row or [None] * 5
                 is_changed = old_signature != self._mark_named_file(item, signature)
                 is_changed |= item in self._selection.incomplete_files  # A field exclusion may match its earlier rows.
                 for key, is_given in self._database.execute(approvals_query, [file_id]):
                     is_changed |= (key in self._selection.approved_keys) != is_given
+                if read_count and not (is_changed or is_retried) and may_be_read(path):
+                    self._read_counts[item] = read_count
+                is_changed |= bool(read_count)
                 # A file with contracts may have been read by another command.
                 if not (is_allowed := may_be_read(path)) and (is_changed or contract_count):
                     item = Problem(
@@ -183,14 +207,21 @@ class CorpusScan:
         self, path: Path, signature: str | None, scan: int, results: Iterable[_IndexedContract | Problem]
     ) -> None:
         execute, encoded_path = self._database.execute, os.fsencode(path)
-        execute("DELETE FROM files WHERE path = ?", [encoded_path])
-        query = "INSERT INTO files (path, contract_count, scan) VALUES (?, 0, ?)"
-        file_id, linked_paths = execute(query, [encoded_path, scan]).lastrowid, set[bytes]()
-        contract_count, has_records, is_retried = 0, False, False
+        if path in self._read_counts:
+            execute("UPDATE files SET scan = ? WHERE path = ?", [scan, encoded_path])
+            query = "SELECT id, signature, contract_count, has_records FROM files WHERE path = ?"
+            self._file = file = _OpenFile(*execute(query, [encoded_path]).fetchone())
+        else:
+            execute("DELETE FROM files WHERE path = ?", [encoded_path])
+            query = "INSERT INTO files (path, contract_count, scan) VALUES (?, 0, ?)"
+            self._file = file = _OpenFile(
+                execute(query, [encoded_path, scan]).lastrowid, self._mark_named_file(path, signature)
+            )
+        file_id, linked_paths = file.id, set[bytes]()
         for result in results:
             if isinstance(result, Problem):
                 self._add_problem(file_id, result)
-                is_retried |= result.is_retried(path)
+                file.is_retried |= result.is_retried(path)
                 continue
             candidate, approved_keys = result.candidate, self._selection.approved_keys
             for key, _, _ in candidate.contract.approvals:
@@ -199,17 +230,24 @@ class CorpusScan:
             if problem := candidate.problem:
                 self._add_problem(file_id, problem)
             else:
-                contract_count, has_records = contract_count + 1, has_records or candidate.contract.is_record
+                file.contract_count += 1
+                file.has_records |= candidate.contract.is_record
                 execute("REPLACE INTO copies VALUES (?, ?)", [file_id, self._add_contract(result, file_id)])
             if candidate.is_file_quarantined:
                 break
-        if contract_count:
+        if file.contract_count:
             rows = [(encoded_path, signature), *((linked, get_signature(linked)) for linked in sorted(linked_paths))]
             self._database.executemany("INSERT INTO dependencies VALUES (?, ?, ?)", [(file_id, *row) for row in rows])
-        # Without a signature, each scan reads the file again.
-        signature = None if linked_paths else self._mark_named_file(path, signature)
-        query = "UPDATE files SET contract_count = ?, signature = ?, has_records = ?, is_retried = ? WHERE id = ?"
-        execute(query, [contract_count, signature, has_records, is_retried, file_id])
+        if linked_paths:  # Without a signature, each scan reads the file again.
+            file.signature = None
+        self._update_file(None)
+
+    def _update_file(self, read_count: int | None) -> None:
+        file = self._file
+        query = """UPDATE files SET contract_count = ?, signature = ?, has_records = ?, is_retried = ?, read_count = ?
+            WHERE id = ?"""
+        row = [file.contract_count, file.signature, file.has_records, file.is_retried, read_count, file.id]
+        self._database.execute(query, row)
 
     def _add_problem(self, file_id: int | None, problem: Problem, group_key: int | None = None) -> None:
         row = [file_id, problem.kind, str(problem), group_key]

@@ -8,11 +8,12 @@ import logging
 import multiprocessing
 import multiprocessing.connection
 import pickle
-import threading
+import socket
+import struct
 import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from tqdm import tqdm
 
@@ -33,9 +34,34 @@ FILE_TIMEOUT_SECONDS, REPLY_TIMEOUT_SECONDS, POLL_INTERVAL_SECONDS = 600, 60, 1
 # Each member of a larger archive is a job of its own.
 MAXIMUM_JOB_ARCHIVE_BYTES = 1 << 20
 RECORD_BATCH_SIZE = 16
+# The records of a table go to the readers once their conversion has taken this long, and this share of the time.
+MINIMUM_CONVERSION_SECONDS, MINIMUM_CONVERSION_SHARE = 0.25, 0.25
+MAXIMUM_JOB_RECORD_COUNT, MAXIMUM_JOB_TEXT_LENGTH = 256, 256 << 10
 
 Result = TypeVar("Result")
 Files = Iterator[tuple[Path, Iterable[Result | Problem]]]
+
+
+class Progress(NamedTuple):
+    """Lets the reading of a table or a large archive resume. Its parts are the records or the members.
+
+    Attributes:
+        get_start: Returns the number of parts of a file to omit. It precedes the first result.
+        record_count: Takes the number of parts of the current file whose results have all been consumed.
+    """
+
+    get_start: Callable[[Path], int] = lambda _: 0
+    record_count: Callable[[int], None] = lambda _: None
+
+
+NO_PROGRESS = Progress()
+
+
+@dataclasses.dataclass(frozen=True)
+class _RecordBatch(Source):
+    """Records of the table at `path` that only remain to be converted."""
+
+    records: tuple[Contract | Problem, ...] = ()
 
 
 @dataclasses.dataclass
@@ -56,7 +82,11 @@ class _Reader:
 
     def __init__(self, read: Callable[[Source], Iterable[Any]]) -> None:
         requests, self.requests = multiprocessing.Pipe(duplex=False)
-        self.results, results = multiprocessing.Pipe(duplex=False)
+        own_socket, other_socket = socket.socketpair()
+        own_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", REPLY_TIMEOUT_SECONDS, 0))
+        self.results, results = (
+            multiprocessing.connection.Connection(item.detach()) for item in (own_socket, other_socket)
+        )
 
         def serve_requests() -> None:
             initialize_process()
@@ -68,15 +98,8 @@ class _Reader:
             self._process.start()
 
     def receive_result(self) -> bytes:
-        """Kills a reader that is suspended in the middle of its reply. Raises EOFError or OSError if it has exited."""
-        timer = threading.Timer(REPLY_TIMEOUT_SECONDS, self._process.kill)
-        timer.daemon = True
-        timer.start()
-        try:
-            return self.results.recv_bytes()
-        finally:
-            timer.cancel()
-            timer.join()
+        """Raises EOFError or OSError if the reader has exited, or is suspended in the middle of its reply."""
+        return self.results.recv_bytes()
 
     def kill_process(self) -> None:
         self._process.kill()
@@ -138,6 +161,7 @@ def read_files(
     convert: Callable[[Contract], Result],
     filter_member: MemberFilter = check_member,
     needs_contexts: bool = False,
+    progress: Progress = NO_PROGRESS,
 ) -> Files[Result]:
     """Yields each path with its problems and converted contracts. A crash or timeout of its parser is a Problem.
 
@@ -146,13 +170,44 @@ def read_files(
     process_count, iterator, buffered_bytes = count_cores(), iter(items), 0
     pending = collections.deque[_Job | Path | Problem]()
 
-    def read_source(source: Source, is_streamed: bool = False) -> Iterator[Result | Problem]:
+    def read_contracts(source: Source, is_streamed: bool) -> Iterator[Contract | Problem]:
         def read_results() -> Iterator[Contract | Problem]:
             results = read_file(source, filter_member)
             return iterate_in_access_thread(results, RECORD_BATCH_SIZE, source.location) if is_streamed else results
 
-        results = attach_contexts(read_results) if needs_contexts else read_results()
+        return attach_contexts(read_results) if needs_contexts else read_results()
+
+    def read_source(source: Source) -> Iterator[Result | Problem]:
+        results = source.records if isinstance(source, _RecordBatch) else read_contracts(source, is_streamed=False)
         return (item if isinstance(item, Problem) else convert(item) for item in results)
+
+    def read_table(path: Path) -> Iterator[Result | Problem]:
+        """Each reader would analyze the context of a batch again, so records with contexts stay in this process."""
+        records, count = read_contracts(Source(path), is_streamed=True), progress.get_start(path)
+        yield from _omit_parts(records, count, path)
+        start_time, conversion_seconds = time.monotonic(), 0.0
+        for record in records:
+            record_time = time.monotonic()
+            result = record if isinstance(record, Problem) else convert(record)
+            conversion_seconds += time.monotonic() - record_time
+            yield result
+            progress.record_count(count := count + 1)
+            limit_seconds = max(MINIMUM_CONVERSION_SECONDS, MINIMUM_CONVERSION_SHARE * (record_time - start_time))
+            if conversion_seconds > limit_seconds and process_count > 1 and not needs_contexts:
+                break
+        for _, batch in read_files(_iterate_batches(path, records), convert):
+            yield from (results := list(batch))
+            progress.record_count(count := count + len(results))
+
+    def read_archive(path: Path) -> Iterator[Result | Problem]:
+        sources, count = (
+            iterate_in_access_thread(list_members(Source(path), filter_member), 1, str(path)),
+            progress.get_start(path),
+        )
+        yield from _omit_parts(sources, count, path)
+        for _, results in read_files(sources, convert, filter_member, needs_contexts):
+            yield from results
+            progress.record_count(count := count + 1)
 
     with contextlib.closing(_ReaderPool(read_source)) as pool:
         while True:
@@ -179,18 +234,31 @@ def read_files(
                 case Problem() as problem:
                     yield Path(problem.location), [problem]
                 case Path() as path if has_records(path):
-                    records = read_source(Source(path), is_streamed=True)
-                    yield path, tqdm(records, unit=" records", disable=None, leave=False, delay=1)
+                    yield path, tqdm(read_table(path), unit=" records", disable=None, leave=False, delay=1)
                 case Path() as path:
-                    sources = iterate_in_access_thread(list_members(Source(path), filter_member), 1, str(path))
-                    members = read_files(sources, convert, filter_member, needs_contexts)
-                    yield path, itertools.chain.from_iterable(results for _, results in members)
+                    yield path, read_archive(path)
                 case _Job(source, bytes(result)):
                     buffered_bytes -= len(result)
                     yield source.path, pickle.loads(result)
                 case _:
                     continue
             pending.popleft()
+
+
+def _omit_parts(parts: Iterator[object], count: int, path: Path) -> Iterator[Problem]:
+    """Consumes `count` of `parts`. Yields only the failures that make the next scan read the file again."""
+    return (part for part in itertools.islice(parts, count) if isinstance(part, Problem) and part.is_retried(path))
+
+
+def _iterate_batches(path: Path, records: Iterator[Contract | Problem]) -> Iterator[_RecordBatch]:
+    batch, text_length = [], 0
+    for record in records:
+        batch.append(record)
+        text_length += len(record.text) if isinstance(record, Contract) else 0
+        if len(batch) == MAXIMUM_JOB_RECORD_COUNT or text_length > MAXIMUM_JOB_TEXT_LENGTH:
+            yield _RecordBatch(path, records=tuple(batch))
+            batch, text_length = [], 0
+    yield from [_RecordBatch(path, records=tuple(batch))] if batch else []
 
 
 def _is_streamed(path: Path) -> bool:

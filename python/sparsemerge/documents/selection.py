@@ -36,7 +36,7 @@ from sparsemerge.documents.listing import (
     select_files,
 )
 from sparsemerge.documents.moved_directories import MoveDetector
-from sparsemerge.documents.parallel_reading import Files, read_files
+from sparsemerge.documents.parallel_reading import NO_PROGRESS, Files, Progress, read_files
 from sparsemerge.documents.quarantine import check_quarantine, load_approved_keys
 from sparsemerge.documents.readings import READER_VERSION, Readings, ReadingSettings, create_settings
 from sparsemerge.documents.sources import Source
@@ -287,7 +287,9 @@ class Selection:
         """Follows record_covered_files. Is listing.list_files with the exclusions."""
         return _report_progress(select_files(self._walkers, self._filter_entry), "contracts", None)
 
-    def read_candidates(self, items: Iterable[Path | Problem], convert: Callable[[Candidate], Item]) -> Files[Item]:
+    def read_candidates(
+        self, items: Iterable[Path | Problem], convert: Callable[[Candidate], Item], progress: Progress = NO_PROGRESS
+    ) -> Files[Item]:
         """Is read_files for the result of list_files. `convert` can run in another process."""
         named_paths = set(map(str, self.named_files))
 
@@ -307,7 +309,7 @@ class Selection:
                 )
             )
 
-        return read_files(items, create_candidate, self._filter_member, self.redactor.uses_context)
+        return read_files(items, create_candidate, self._filter_member, self.redactor.uses_context, progress)
 
     @property
     def has_new_texts(self) -> bool:
