@@ -14,7 +14,8 @@ Except where a number is given, the options were compared by reasoning and in th
 | Lower the open round's quorum when members lose contact | not built: a failover would close rounds early |
 | Omit members that keep missing their timeouts | not built: a slow honest cohort would lower the quorum, which makes the next slowest late |
 | Keep them in the roster, and plan the quorum from those that are ready or were just saved | built first. After the loss of a leader, 30 of 400 healthy members counted as absent, and a round closed at 222 updates |
-| **The same, but omit a member only after three missed rounds, or one that reached its deadline** | chosen. A quorum of 100% omits nobody |
+| Omit an absent member that has missed three rounds | built second: clients that poll only once per round were absent at the wrong moment, and a round closed at 203 |
+| **Omit it only after three missed rounds without any contact, or one that reached its deadline** | chosen. A quorum of 100% omits nobody |
 
 **Costs.** Whoever cuts members off lowers the quorum, though not `minimum_updates`. Members that decline now raise a derived minimum, so a run that most decline needs `--members`.
 

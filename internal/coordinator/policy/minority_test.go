@@ -197,8 +197,9 @@ func TestOnlyALastingAbsenceLowersTheQuorum(t *testing.T) {
 		require.Equal(t, expected, c.run.Round.Descriptor.QuorumCount)
 	}
 	c.setAttendance(20, attendancePresent)
+	c.setAttendance(20, attendanceCrashed)
 	c.trainRound(time.Second)
-	require.Equal(t, 16, c.run.Round.Descriptor.PresentCount)
+	require.Equal(t, 16, c.run.Round.Descriptor.PresentCount, "any contact restarts the count")
 }
 
 func TestLimitedMembersDoNotCountTowardsTheMinimumWithUnequalWeights(t *testing.T) {

@@ -9,7 +9,7 @@ import "sparsemerge/internal/format/protocol"
 //
 // Between them lies the roster, which only grants the right to send an update.
 
-// offlineRoundCount is the number of consecutive missed rounds after which an absent member is offline. The loss of a server
+// offlineRoundCount is the number of rounds that a member must miss without any contact to be offline. The loss of a server
 // makes members absent for a moment, and must not lower the quorum.
 const offlineRoundCount = 3
 
@@ -50,7 +50,7 @@ func (r *Run) ListRoster(runMembers []uint32) (roster []uint32) {
 func (r *Run) ListPresentMembers(roster []uint32, minimumUpdates int) (present []uint32) {
 	fullWeightCount := 0
 	for _, member := range roster {
-		if !r.Participants[member].IsOffline {
+		if r.Participants[member].AbsentRoundCount < offlineRoundCount {
 			if present = append(present, member); !r.Screening.State.IsWeightLimited(member) {
 				fullWeightCount++
 			}
@@ -60,6 +60,15 @@ func (r *Run) ListPresentMembers(roster []uint32, minimumUpdates int) (present [
 		return roster
 	}
 	return present
+}
+
+// countAbsentRound follows a round that the participant has missed. One that waited until its deadline makes it offline at once.
+func (p *Participant) countAbsentRound(missed *Round) {
+	if p.IsAbsent && missed.Elapsed >= missed.GetDeadline() {
+		p.AbsentRoundCount = offlineRoundCount
+	} else if p.IsAbsent {
+		p.AbsentRoundCount = min(p.AbsentRoundCount+1, offlineRoundCount)
+	}
 }
 
 // CanOpenRound reports whether the next roster reaches minimum_updates. The further members that the first round needs may be away.

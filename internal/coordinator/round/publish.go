@@ -95,10 +95,10 @@ func (r *Run) countParticipation(round *Round) {
 		participant.EligibleCount++
 		participant.MissedStreak++
 		if _, isSaved := round.Saved[member]; isSaved {
-			participant.MissedStreak = 0
+			participant.MissedStreak, participant.AbsentRoundCount = 0, 0
+		} else {
+			participant.countAbsentRound(round)
 		}
-		isLasting := participant.IsOffline || participant.MissedStreak >= offlineRoundCount || round.Elapsed >= round.GetDeadline()
-		participant.IsOffline = participant.IsAbsent && participant.MissedStreak > 0 && isLasting
 		participant.LongestMissedStreak = max(participant.LongestMissedStreak, participant.MissedStreak)
 		r.Participants[member] = participant
 	}

@@ -82,8 +82,8 @@ type Participant struct {
 	ArrivalTime time.Duration `json:"arrival_time,omitzero"`
 	// IsJoining is true from an enrolment during the run until the member is first ready, or withdraws.
 	IsJoining bool `json:"is_joining,omitzero"`
-	// IsOffline holds once an absent member has missed offlineRoundCount rounds, or one that reached its deadline, until it is ready.
-	IsOffline bool `json:"is_offline,omitzero"`
+	// AbsentRoundCount counts the rounds that the member has missed since it was last ready, up to offlineRoundCount.
+	AbsentRoundCount int `json:"absent_round_count,omitzero"`
 	// IsAbsent is true while the member is out of contact or not ready to train.
 	IsAbsent         bool   `json:"is_absent,omitzero"`
 	IsWithdrawn      bool   `json:"is_withdrawn,omitzero"`

@@ -152,7 +152,7 @@ func (c *RecordContacts) computeDecision(s *State, _ *Command) (decision, error)
 		}
 		for _, member := range c.Present {
 			run.changeParticipant(member, func(participant *Participant) {
-				participant.IsAbsent, participant.IsOffline, participant.IsJoining = false, false, false
+				participant.IsAbsent, participant.AbsentRoundCount, participant.IsJoining = false, 0, false
 			})
 			if run.IsAwaitingTrainers() && run.AdmitsMember(s.GetMember(member)) {
 				run.Round.AwaitsTrainers = false
