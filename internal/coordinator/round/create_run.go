@@ -66,7 +66,7 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 	return newEffect(func(log auditor) {
 		participants := copyAbsences(s.GetCurrentRun(c.Request.GetExperiment()))
 		if previous != nil {
-			previous.archiveRun()
+			s.replaceRun(previous, log)
 		}
 		if !c.Request.IsExperiment {
 			s.Audit.Activity = Activity{EarlierRefusals: s.Audit.GetTotals()}

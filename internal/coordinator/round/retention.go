@@ -11,6 +11,8 @@ import (
 const (
 	// emptyRoundLimit bounds the empty rounds that the retention settings do not count, and so their entries in Retained.
 	emptyRoundLimit = 4096
+	// replacedRunLimit bounds the replaced production runs that keep weights, and separately the replaced experiments.
+	replacedRunLimit = 4
 )
 
 // Retained lists, by version, the blobs of a run that the retention settings still keep.
@@ -54,9 +56,12 @@ func (r *Run) listBlobs() []digest.Digest {
 
 // retainRound stores the updates of the newest version, and drops what the retention settings no longer keep.
 func (r *Run) retainRound(round *Round) {
-	version := r.GetVersion()
-	r.Retained.Payloads[version] = round.listRetainedUpdates()
-	r.Retained.ApplyRetention(version, r.Settings, r.Evaluation.listPinnedVersions()...)
+	r.Retained.Payloads[r.GetVersion()] = round.listRetainedUpdates()
+	r.applyRetention()
+}
+
+func (r *Run) applyRetention() {
+	r.Retained.ApplyRetention(r.GetVersion(), r.Settings, r.Evaluation.listPinnedVersions()...)
 }
 
 // ApplyRetention drops what settings do not keep at version, except the pinned versions.
@@ -91,6 +96,24 @@ func (r *Run) archiveRun() {
 	clear(r.TaskRecords)
 	r.Screening = Screening{}
 	r.Retained.PruneVersions(r.GetVersion(), r.Evaluation.GetSelection().BestVersion, r.Evaluation.Result.Version)
+}
+
+// replaceRun archives run. If more than replacedRunLimit runs of its kind then have weights, the one that was replaced first
+// loses them. Only one does, because earlier releases kept the weights of all.
+func (s *State) replaceRun(run *Run, log auditor) {
+	run.archiveRun()
+	run.ReplacementIndex = len(s.Runs)
+	replaced := slices.DeleteFunc(slices.Clone(s.Runs), func(other *Run) bool {
+		return !other.IsArchived || (other.Experiment == "") != (run.Experiment == "") || len(other.Retained.Checkpoints) == 0
+	})
+	if len(replaced) <= replacedRunLimit {
+		return
+	}
+	oldest := slices.MinFunc(replaced, func(left, right *Run) int { return left.ReplacementIndex - right.ReplacementIndex })
+	clear(oldest.Retained.Checkpoints)
+	clear(oldest.Retained.Deltas)
+	oldest.Retained.CompressedEnd, oldest.CoordinateMap, oldest.CoordinateMapSize = CompressedCheckpoint{}, digest.Digest{}, 0
+	log(protocol.AuditRecord{Event: protocol.EventRunControlled, Run: oldest.ID, Detail: "delete weights"})
 }
 
 // FindCheckpoint returns the newest version up to limit that has a checkpoint.
@@ -152,6 +175,10 @@ func (r *Run) PlanDownload(version uint32, from *uint32) (protocol.DownloadPlan,
 		if chainSize, isRetained := r.Retained.getChainSize(*from, version); isRetained && (!isUsable || chainSize <= plan.Checkpoint.Size+size) {
 			return protocol.DownloadPlan{BaseVersion: *from}, nil
 		}
+	}
+	if len(r.Retained.Checkpoints) == 0 {
+		return plan, protocol.NewRefusal(protocol.CodeGone,
+			"run %q has no weights, because only the last %d replaced production runs and experiments keep theirs; use an export or a backup", r.Name, replacedRunLimit)
 	}
 	if !isUsable {
 		return plan, protocol.NewRefusal(protocol.CodeGone, "version %d is older than version_retention (%d rounds)", version, r.Settings.VersionRetention)

@@ -48,6 +48,7 @@ func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
 		}
 		run.Settings, run.Ending, run.Evaluation.Result = c.Update.Settings, "", nil
 		run.SettingsRevision++
+		run.applyRetention() // Full disks take no publication.
 	}), nil
 }
 
