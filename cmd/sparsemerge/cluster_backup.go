@@ -52,7 +52,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: "Load a backup into a running cluster that has the original keys and empty data directories.\n\n" +
 			"Members may already hold versions newer than the backup, so a restored run never continues: export its last\n" +
 			"version and create a new run from it. A backup cannot show that a member's key is still valid, so every\n" +
-			"member needs a new invitation. Changes to members and settings since the backup are lost.\n" +
+			"member needs a new invitation. Changes since the backup are lost, except the revocations and suspensions\nthat were made with this cluster directory.\n" +
 			"The command also replaces the signing key, so it needs the authority/ directory.",
 		Args: cobra.ExactArgs(1),
 	}
@@ -68,7 +68,7 @@ func newRestoreCommand() *cobra.Command {
 			slog.Warn("the backup lacks blobs that no server could supply", "blobs", summary.LostBlobs)
 		}
 		return printMessage(command, summary, "Restored the backup of %s. No member can connect until it joins with a new invitation.\n"+
-			"1. Repeat the revocations, suspensions and weights since then; `sparsemerge member list` shows those of the backup.\n"+
+			"1. Check `sparsemerge member list`: repeat the weights since then, and the revocations and suspensions that this cluster directory lacks.\n"+
 			"2. Invite the members again:\n     sparsemerge member invite --unjoined > invitations.csv\n"+
 			"3. Once they have joined, continue with the backup's settings and any that you have changed since:\n     sparsemerge run continue",
 			summary.Time.Format(time.RFC3339))

@@ -158,6 +158,10 @@ func (o *Operator) RestoreBackup(ctx context.Context, directory string) (BackupS
 	if err := o.Client.RestoreBackup(ctx, protocol.Backup{State: state, Blobs: index.Blobs, LostBlobs: index.LostBlobs}, blobs[1:]...); err != nil {
 		return BackupSummary{}, err
 	}
+	if err := o.repeatRestrictions(ctx); err != nil {
+		return BackupSummary{}, fmt.Errorf("the backup is restored, but not the later suspensions and revocations of members; "+
+			"repeat them, and run `sparsemerge cluster rotate-key`: %w", err)
+	}
 	if _, err := o.RotateSigningKey(ctx); err != nil {
 		return BackupSummary{}, fmt.Errorf("the backup is restored, but the signing key is not replaced; run `sparsemerge cluster rotate-key`: %w", err)
 	}

@@ -51,6 +51,9 @@ func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, option
 	if err := o.Client.InviteMembers(ctx, requests); err != nil {
 		return nil, err
 	}
+	for _, invitee := range invitees {
+		o.clearRestriction(invitee.Name, protocol.ActionRevoke)
+	}
 	return invitations, nil
 }
 

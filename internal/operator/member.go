@@ -21,6 +21,7 @@ func (o *Operator) ChangeMember(ctx context.Context, change protocol.MemberChang
 	if err := o.Client.ChangeMember(ctx, change); err != nil {
 		return protocol.MemberStatus{}, err
 	}
+	o.recordMemberChange(change)
 	status, err := o.Client.GetStatus(ctx)
 	if err != nil {
 		return protocol.MemberStatus{}, err

@@ -4,6 +4,7 @@
 //	authority/        root secrets, needed only to add nodes and renew certificates
 //	operator/         the operator's credentials
 //	monitor/          read-only credentials and the nodes' addresses, for the status, Prometheus and health checks
+//	member-restrictions/  the members' suspensions and revocations, for a restore
 //	coordinator-ID/   configuration and credentials of each node
 //	aggregator-ID/
 package provision
