@@ -144,7 +144,7 @@ func (c *coordinator) openStore() (err error) {
 	peers := c.Credentials.EnforceRevocations(client.NewHTTPClient(c.Credentials.GetClientTLS(), client.TransportOptions{Proxy: c.Node.Proxy}))
 	c.store, err = store.OpenStore(store.Config{
 		DataDirectory: c.Node.DataDirectory, Credentials: c.Credentials, Logger: c.Logger, OpenBlob: c.node.GetStore().OpenFile, ListLeases: c.payloads.listLeases,
-		Client: peers,
+		CountReachedStores: c.countReachedStores, Client: peers,
 	})
 	c.worker = &merging.Worker{Name: c.Credentials.Name, Client: peers, OpenPayload: c.store.OpenPayload}
 	c.payloads.local = c.store

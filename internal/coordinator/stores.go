@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"sparsemerge/internal/coordinator/round"
@@ -18,6 +19,11 @@ func (c *coordinator) newStoreSupervisor() *stores.Supervisor {
 				return placement.Response{Report: c.store.ApplyAssignment(assignment), Name: name, Address: address, Replica: c.Credentials.GetReplica()}, nil
 			}
 			return c.store.ExchangeAssignment(ctx, address, assignment)
+		},
+		TransferLeadership: func(ctx context.Context) error {
+			ctx, cancel := context.WithTimeout(ctx, leadershipTransferTimeout)
+			defer cancel()
+			return c.node.TransferLeadership(ctx)
 		},
 		CommitDirectory: func(ctx context.Context, next placement.Directory) error {
 			_, err := c.log.executeCommand(ctx, &round.Command{SetStores: &round.SetStores{Directory: next}})
@@ -51,6 +57,17 @@ func (c *coordinator) listNodes() (names, successors map[string]string) {
 		}
 	}
 	return names, successors
+}
+
+// countReachedStores returns placement.Report.ReachedStoreCount.
+func (c *coordinator) countReachedStores() (count int) {
+	directory := c.stores.GetDirectory()
+	for _, aggregator := range c.pool.ListAggregators() {
+		if aggregator.Healthy && slices.ContainsFunc(directory.Stores, func(store placement.Store) bool { return store.Address == aggregator.Address }) {
+			count++
+		}
+	}
+	return count
 }
 
 // canRetire implements replica.Config.CanRetire.

@@ -84,7 +84,7 @@ func (s *Store) addAssignedPayloads(assignment placement.Assignment) (isComplete
 // GetReport does not wait for the disk.
 func (s *Store) GetReport() (report placement.Report) {
 	if s.config.ListLeases != nil {
-		report.Leases = s.config.ListLeases()
+		report.Leases, report.ReachedStoreCount = s.config.ListLeases(), s.config.CountReachedStores()
 	}
 	report.PayloadCount, report.ByteCount = s.files.GetUsage()
 	s.mutex.Lock()

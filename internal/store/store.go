@@ -37,9 +37,10 @@ type Config struct {
 	// Client reaches coordinators and aggregators. It must have no overall timeout.
 	Client *http.Client
 	Logger *slog.Logger
-	// OpenBlob and ListLeases are set only in a coordinator. OpenBlob opens a payload that names no store.
-	OpenBlob   func(digest.Digest) (*os.File, error)
-	ListLeases func() []placement.RoundRange
+	// The functions are set only in a coordinator. OpenBlob opens a payload that names no store.
+	OpenBlob           func(digest.Digest) (*os.File, error)
+	ListLeases         func() []placement.RoundRange
+	CountReachedStores func() int
 }
 
 // Store is safe for concurrent use.

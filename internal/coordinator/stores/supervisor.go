@@ -27,6 +27,9 @@ const (
 	exchangeTimeout = 15 * time.Second
 	// abandonmentDelay outlasts a restart. Short rounds expire meanwhile, so their payloads need no repair.
 	abandonmentDelay = 30 * time.Second
+	// A leader resigns after isolationTimeout without the stores, at most once per resignationInterval.
+	isolationTimeout    = 3 * time.Second
+	resignationInterval = time.Minute
 )
 
 // Config connects a Supervisor to its replica.
@@ -41,12 +44,16 @@ type Config struct {
 	// Exchange sends an assignment to the node with the given address and name, which may be this one.
 	Exchange        func(ctx context.Context, address, name string, assignment placement.Assignment) (placement.Response, error)
 	CommitDirectory func(context.Context, placement.Directory) error
-	Logger          *slog.Logger
+	// TransferLeadership lets any healthy follower lead.
+	TransferLeadership func(context.Context) error
+	Logger             *slog.Logger
 }
 
 // Supervisor runs one exchange at a time with each store, so that a silent one delays no other.
 type Supervisor struct {
 	config Config
+	// Only SuperviseStores uses these. isolationTime is zero unless isCutOff holds.
+	isolationTime, resignationTime time.Time
 
 	mutex sync.Mutex
 	// contacts are by address. They are forgotten when the leadership ends.
@@ -97,6 +104,7 @@ func listAddresses(directory placement.Directory, nodes map[string]string) map[s
 // The exchanges last until ctx ends.
 func (s *Supervisor) SuperviseStores(ctx context.Context, isLeader bool) error {
 	if !isLeader {
+		s.isolationTime = time.Time{}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		clear(s.contacts)
@@ -106,6 +114,15 @@ func (s *Supervisor) SuperviseStores(ctx context.Context, isLeader bool) error {
 	directory := s.GetDirectory()
 	observation, isComplete := s.observeStores(ctx, directory, listAddresses(directory, nodes))
 	observation.ReplicaCount, observation.Successors = s.config.ReplicaCount, successors
+	if !isComplete || !isCutOff(observation) {
+		s.isolationTime = time.Time{}
+	} else if s.isolationTime.IsZero() {
+		s.isolationTime = time.Now()
+	} else if time.Since(s.isolationTime) > isolationTimeout && time.Since(s.resignationTime) > resignationInterval {
+		s.resignationTime = time.Now()
+		s.config.Logger.Warn("transferring the leadership, because only other coordinators reach the stores")
+		return s.config.TransferLeadership(ctx)
+	}
 	next, isChanged := directory.PlanRevision(observation)
 	if !isComplete || !isChanged {
 		return nil
@@ -120,6 +137,18 @@ func (s *Supervisor) SuperviseStores(ctx context.Context, isLeader bool) error {
 		}
 	}
 	return nil
+}
+
+// isCutOff reports whether the leader reaches no aggregator's store, while another coordinator reaches several.
+func isCutOff(observation placement.Observation) bool {
+	var counts []int
+	for name, response := range observation.Responses {
+		if !protocol.IsCoordinatorName(name) {
+			return false
+		}
+		counts = append(counts, response.ReachedStoreCount)
+	}
+	return len(counts) > 0 && slices.Min(counts) == 0 && slices.Max(counts) > 1
 }
 
 // observeStores also reports whether every available store has either answered this leader or been silent for too long.

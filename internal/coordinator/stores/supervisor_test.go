@@ -166,3 +166,27 @@ func TestStoreGetsTheRetainedPayloadsOncePerProcess(t *testing.T) {
 		require.Equal(t, 3, l.payloadCounts["aggregator-0"], "only the new run's payload is sent")
 	})
 }
+
+func TestLeaderResignsOnlyIfAnotherCoordinatorReachesTheStoresThatItDoesNot(t *testing.T) {
+	runLeader(t, func(l *testLeader) {
+		transferCount, listNodes := 0, l.config.ListNodes
+		l.config.TransferLeadership = func(context.Context) error { transferCount++; return nil }
+		l.config.ListNodes = func() (names, _ map[string]string) {
+			names, _ = listNodes()
+			names["coordinator-1"], names["coordinator-2"] = "coordinator-1", "coordinator-2"
+			return names, map[string]string{"coordinator-1": "", "coordinator-2": ""}
+		}
+		setDelays := func(delay time.Duration, reachedCount int) {
+			for index := range storeCount {
+				l.delays[fmt.Sprint("aggregator-", index)] = delay
+			}
+			l.reports["coordinator-2"] = placement.Report{ReachedStoreCount: reachedCount}
+			l.runFor(20 * time.Second)
+		}
+		setDelays(0, storeCount)
+		setDelays(time.Hour, 0)
+		require.Zero(t, transferCount)
+		setDelays(time.Hour, storeCount)
+		require.Equal(t, 1, transferCount)
+	})
+}

@@ -26,6 +26,8 @@ type Report struct {
 	// Revision is that of the directory for which the store knows its payloads. It is 0 until a directory lists Instance.
 	Revision uint64 `json:"revision"`
 	protocol.StoreUsage
+	// ReachedStoreCount, for a coordinator, counts the aggregators' stores from which it receives heartbeats.
+	ReachedStoreCount int `json:"reached_store_count,omitzero"`
 	// Leases are the rounds that a backup through this coordinator still needs.
 	Leases []RoundRange `json:"leases,omitempty"`
 }

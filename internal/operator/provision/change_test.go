@@ -71,3 +71,16 @@ func TestRenewalTakesNoStoreFromItsReplica(t *testing.T) {
 	require.ErrorContains(t, renewWithReplica(0), "cluster remove-aggregator 1")
 	require.NoError(t, renewWithReplica(1))
 }
+
+func TestRenewalKeepsTheNumberOfCoordinators(t *testing.T) {
+	directory, cluster := t.TempDir(), config.NewCluster()
+	cluster.Coordinators = []config.Server{{ID: 1, Address: "127.0.0.1:7001"}}
+	require.NoError(t, provision.CreateCluster(directory, cluster))
+	cluster, err := provision.LoadCluster(directory)
+	require.NoError(t, err)
+	cluster.Coordinators = append(cluster.Coordinators, config.Server{ID: 2, Address: "127.0.0.1:7002"}, config.Server{ID: 3, Address: "127.0.0.1:7003"})
+	require.NoError(t, config.WriteTOML(filepath.Join(directory, provision.ClusterFile), cluster))
+	require.ErrorContains(t, provision.WriteNodes(directory, cluster), "lists 3 coordinators, expected 1")
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "coordinator-1")))
+	require.NoError(t, provision.WriteNodes(directory, cluster))
+}

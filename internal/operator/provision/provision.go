@@ -154,7 +154,7 @@ func WriteNodes(directory string, cluster config.Cluster) error {
 	if cluster.Authority = current.Authority; !reflect.DeepEqual(current, cluster) {
 		return fmt.Errorf("another command has changed %s; repeat the command", ClusterFile)
 	}
-	if err := checkStoreReplicas(directory, cluster); err != nil {
+	if err := errors.Join(checkCoordinatorCount(directory, cluster), checkStoreReplicas(directory, cluster)); err != nil {
 		return err
 	}
 	revocations, err := ReadRevocations(directory, cluster)
@@ -171,6 +171,18 @@ func WriteNodes(directory string, cluster config.Cluster) error {
 		return err
 	}
 	return StoreRevocations(directory, cluster, revocations) // A directory that was created again has none.
+}
+
+// checkCoordinatorCount refuses another number of coordinators, because the nodes would count majorities that the log does not have.
+func checkCoordinatorCount(directory string, cluster config.Cluster) error {
+	for _, node := range ListNodes(directory, cluster)[:len(cluster.Coordinators)] {
+		if written, err := config.LoadNode(node.Directory); err == nil && len(written.Coordinators) != len(cluster.Coordinators) {
+			return fmt.Errorf("%s lists %d coordinators, expected %d, because that number cannot change; "+
+				"if every data directory is empty, delete the coordinator-* directories of %q and repeat the command",
+				ClusterFile, len(cluster.Coordinators), len(written.Coordinators), directory)
+		}
+	}
+	return nil
 }
 
 // checkStoreReplicas refuses to take a store from its replica, which would leave its payloads behind.
