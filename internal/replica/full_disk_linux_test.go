@@ -30,7 +30,12 @@ func TestCommandWithoutBlobsCommitsAndFreesSpaceWhileAMajorityIsFull(t *testing.
 	for range blobCount {
 		require.NoError(t, cluster.submitBlob(leader, newRandomBlob(blobSize)))
 	}
-	for _, id := range followers {
+	for index, id := range followers {
+		if index > 0 { // The first follower is full already, and falls behind by more than its disk can hold.
+			for range 3 * blobCount {
+				require.NoError(t, cluster.submitBlob(leader, newRandomBlob(blobSize)))
+			}
+		}
 		require.NoError(t, cluster.retryWhileUnavailable(cluster.getNode(id).WaitForReadIndex))
 		require.ErrorIs(t, os.WriteFile(cluster.replicas[id].config.DataDirectory+"/filler", make([]byte, 64<<20), 0o600), unix.ENOSPC)
 	}
@@ -54,4 +59,6 @@ func TestCommandWithoutBlobsCommitsAndFreesSpaceWhileAMajorityIsFull(t *testing.
 		_, err := cluster.getNode(leader).SubmitCommand(ctx, refused.Digest[:], refused)
 		return err == nil
 	}, testTimeout, 200*time.Millisecond)
+	commitIndex := cluster.getNode(leader).GetStatus().CommitIndex
+	cluster.waitForStatus(followers[0], func(status Status) bool { return status.AppliedIndex >= commitIndex })
 }

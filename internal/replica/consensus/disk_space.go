@@ -15,14 +15,15 @@ const (
 
 // hasPeerLowOnSpace reports whether a peer may be unable to store the blobs of the next entry.
 func (c *Core) hasPeerLowOnSpace() bool {
-	return slices.ContainsFunc(c.listPeers(), func(id uint64) bool { return c.election.health[id].IsLowOnSpace })
+	return slices.ContainsFunc(c.listPeers(), func(id uint64) bool { return c.election.health[id].IsLowOnSpace && !c.isSilent(id) })
 }
 
 // tickReclamation unpins the blobs that only the log's history refers to. A full disk takes no further blob, so no regular
-// snapshot would become due.
+// snapshot would become due. A full follower cannot append the entries that it lacks, and needs the leader's smaller snapshot.
 func (c *Core) tickReclamation() {
 	applied := &c.applied
-	if c.tickCount%reclamationTicks != 0 || c.recovery != nil || c.storage.failure != nil || !c.config.IsLowOnSpace() {
+	if c.tickCount%reclamationTicks != 0 || c.recovery != nil || c.storage.failure != nil ||
+		!c.config.IsLowOnSpace() && (!c.IsLeader() || !c.hasPeerLowOnSpace()) {
 		return
 	}
 	if c.hasBlobs(c.storage.snapshotBlobs) {
