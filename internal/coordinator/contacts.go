@@ -113,6 +113,8 @@ func (t *contactTracker) getPeerState(query url.Values) peerState {
 			state.Ready, state.LeadTimes = append(state.Ready, key.member), append(state.LeadTimes, entry.report.leadTime)
 		} else if key.readiness == protocol.ReadinessPreparing {
 			state.Preparing = append(state.Preparing, key.member)
+		} else {
+			state.Idle = append(state.Idle, key.member)
 		}
 		if hasNotes && entry.report.memberNote != (memberNote{}) {
 			state.Notes[key.member] = entry.report.memberNote

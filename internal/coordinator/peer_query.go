@@ -30,6 +30,8 @@ type peerState struct {
 	// Ready and Preparing list the members that are in contact with the replica, for one experiment or for production.
 	Ready     []uint32 `json:"ready"`
 	Preparing []uint32 `json:"preparing"`
+	// Idle lists those that are in contact without a trainer.
+	Idle []uint32 `json:"idle,omitempty"`
 	// LeadTimes has the lead time of each element of Ready.
 	LeadTimes []time.Duration `json:"lead_times"`
 	// Notes is sent only for queryNotes.

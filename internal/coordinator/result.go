@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -29,6 +31,8 @@ type resultService struct {
 	log     *commandLog
 	peers   *peerSet
 	waits   singleflight.Group
+	// requests has an entry for each *apiCall that waits for a result at this replica.
+	requests sync.Map
 }
 
 // recordSelections is the leader's task that commits what the members' reports support.
@@ -79,6 +83,8 @@ func (r *resultService) handleResult(call *apiCall) (any, error) {
 	if result, err := r.readResult(id); !result.IsPending {
 		return result, err
 	}
+	r.requests.Store(call, nil)
+	defer r.requests.Delete(call)
 	ctx, cancel := context.WithTimeout(call.request.Context(), viewTimeout)
 	defer cancel()
 	select {
@@ -106,7 +112,7 @@ func (r *resultService) readResult(id protocol.RunID) (result protocol.RunResult
 }
 
 // waitForResult returns once the result is not pending, and records it as undecided if no further vote is expected. It
-// fails if this replica has no quorum, and therefore does not know who is in contact.
+// fails if this replica has no quorum.
 func (r *resultService) waitForResult(ctx context.Context, id protocol.RunID) error {
 	var wait round.VoteWait
 	var settingsRevision uint32
@@ -115,7 +121,7 @@ func (r *resultService) waitForResult(ctx context.Context, id protocol.RunID) er
 		return err
 	}
 	for lastPoll := time.Now(); ; time.Sleep(evaluationPollInterval) {
-		readiness := mergeReadiness(r.peers.queryContacts(ctx, experiment))
+		contacts := r.collectContacts(ctx, id, experiment)
 		if err := r.log.waitForBarrier(ctx); err != nil {
 			return err
 		}
@@ -129,7 +135,7 @@ func (r *resultService) waitForResult(ctx context.Context, id protocol.RunID) er
 			if run.SettingsRevision != settingsRevision { // An extension has ended since the last poll.
 				wait, settingsRevision = round.VoteWait{}, run.SettingsRevision
 			}
-			isOver := advanceWait(&wait, time.Since(lastPoll), run, readiness)
+			isOver := advanceWait(&wait, time.Since(lastPoll), run, contacts)
 			if isOver || wait.Elapsed >= run.Evaluation.FinalVote.Wait.Elapsed+waitCommitInterval {
 				command = policy.PlanSelection(run)
 				command.Wait, command.IsUndecided = wait, isOver && !command.IsDecided
@@ -146,24 +152,64 @@ func (r *resultService) waitForResult(ctx context.Context, id protocol.RunID) er
 	}
 }
 
-// advanceWait takes the time since the last poll and the members with a trainer, and returns whether the wait for the votes is over.
-func advanceWait(wait *round.VoteWait, interval time.Duration, run *round.Run, readiness map[uint32]protocol.Readiness) (isOver bool) {
+// voterContacts is what one poll shows of the members of a run.
+type voterContacts struct {
+	// readiness has each member that is in contact with a replica that has answered. isPartial is true if one has not.
+	readiness map[uint32]protocol.Readiness
+	isPartial bool
+	// requesters wait for the result at this replica.
+	requesters map[uint32]bool
+}
+
+func (r *resultService) collectContacts(ctx context.Context, id protocol.RunID, experiment string) voterContacts {
+	peers := r.peers.queryContacts(ctx, experiment)
+	contacts := voterContacts{readiness: mergeReadiness(peers), requesters: map[uint32]bool{}}
+	for _, peer := range peers {
+		contacts.isPartial = contacts.isPartial || peer.err != nil
+		for _, member := range peer.Idle {
+			contacts.readiness[member] = cmp.Or(contacts.readiness[member], protocol.ReadinessIdle)
+		}
+	}
+	for key := range r.requests.Range {
+		if call, isCall := key.(*apiCall); isCall && call.run == id {
+			contacts.requesters[call.member] = true
+		}
+	}
+	return contacts
+}
+
+// isVoteExpected reports whether the trainer of member is running, or was at the run's end and has not been seen to stop.
+func (c voterContacts) isVoteExpected(run *round.Run, member uint32) bool {
+	hasReported, participant := run.Evaluation.Reports[member].Scores != nil, run.Participants[member]
+	readiness, isInContact := c.readiness[member]
+	if !isInContact {
+		return !participant.IsAbsent && !participant.IsWithdrawn && (hasReported || c.isPartial)
+	}
+	// A client that states no readiness is always ready, and may never evaluate.
+	return readiness == protocol.ReadinessPreparing || (readiness == protocol.ReadinessReady && hasReported)
+}
+
+// advanceWait takes the time since the last poll, and returns whether the wait for the votes is over.
+func advanceWait(wait *round.VoteWait, interval time.Duration, run *round.Run, contacts voterContacts) (isOver bool) {
 	committed, reports := run.Evaluation.FinalVote.Wait, run.GetComparison()
 	wait.Elapsed = max(wait.Elapsed+min(interval, absenceDelay/2), committed.Elapsed) // A longer interval is a pause of this process.
 	wait.LastExpected = max(wait.LastExpected, committed.LastExpected)
 	wait.IsExpired = wait.Elapsed >= max(minimumEvaluationTimeout, run.GetDeadline())+computeExactDownloadTime(run)
-	hasAllVotes := true
+	var delay time.Duration
 	for member, report := range reports.Reports {
 		if reports.HasVoted(member) {
 			continue
 		}
-		hasAllVotes = false
-		// A client that states no readiness is always ready, and may never evaluate.
-		if current, isAttached := readiness[member]; current == protocol.ReadinessPreparing || (isAttached && report.Scores != nil) {
+		if contacts.isVoteExpected(run, member) {
 			wait.LastExpected = wait.Elapsed
 		}
+		if contacts.requesters[member] && report.Scores == nil { // It does not evaluate.
+			delay = max(delay, absenceDelay)
+		} else {
+			delay = evaluatorAbsenceDelay
+		}
 	}
-	return hasAllVotes || wait.IsExpired || wait.Elapsed >= wait.LastExpected+evaluatorAbsenceDelay
+	return wait.IsExpired || wait.Elapsed >= wait.LastExpected+delay
 }
 
 // computeExactDownloadTime returns what a voter on the slowest link needs to replace its previews: the last version, and the

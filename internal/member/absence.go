@@ -117,8 +117,10 @@ func (a *runAgent) publishDecision(ctx context.Context) error {
 			return nil
 		})
 	}
+	// The vote on a finished run awaits a member that falls silent, so one that stops before the result announces that.
+	isIrrelevant := view.RunState == protocol.RunFinished && (!a.isStopping.Load() || a.results.hasServedResult(view.Run, view.Version))
 	// A coordinator that signs no offer would withdraw the member for good.
-	if view.Offer == nil || view.RunState == protocol.RunFinished || view.Member.Withdrawn || (refusal != nil && view.Member.Declining && !view.Member.Away) {
+	if view.Offer == nil || isIrrelevant || view.Member.Withdrawn || (refusal != nil && view.Member.Declining && !view.Member.Away) {
 		return err
 	}
 	if refusal == nil {

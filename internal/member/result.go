@@ -62,6 +62,13 @@ type resultFetcher struct {
 
 	// finalCandidate is the last candidate of a finished run, until the result is known, which it may be.
 	finalCandidate atomic.Pointer[downloadedVersion]
+	// servedEnd is the last version of the current run, once a trainer has waited for its result.
+	servedEnd atomic.Pointer[runVersion]
+}
+
+func (f *resultFetcher) hasServedResult(run protocol.RunID, lastVersion uint32) bool {
+	served := f.servedEnd.Load()
+	return served != nil && *served == runVersion{run, lastVersion}
 }
 
 // handleResult also serves a run that the agent has left, whose finished task the trainer may have missed.
@@ -141,6 +148,9 @@ func (f *resultFetcher) waitForResult(request *http.Request) (run protocol.RunID
 	view, err := f.cluster.PollView(request.Context(), "", f.getActivity().readiness)
 	if err != nil {
 		return run, selected, err
+	}
+	if view.Run == run {
+		f.servedEnd.Store(&runVersion{run, selected.LastVersion})
 	}
 	return run, selected, checkResult(run, selected, view.View)
 }

@@ -58,7 +58,7 @@ func WriteModelCard(run protocol.RunStatus, export Export) (isWritten bool, err 
 
 func describeSelection(run protocol.RunStatus, version uint32) string {
 	switch {
-	case run.State != protocol.RunFinished || run.IsResultUndecided || version != run.ResultVersion:
+	case !HasEnded(run) || run.IsResultUndecided || version != run.ResultVersion:
 		return "The members have not selected this version as the run's result."
 	case version == 0 || run.TrainedRoundCount == 0:
 		return "This version is the run's start, and its result: the members have accepted no trained version."

@@ -144,14 +144,15 @@ func (o *Operator) ContinueRun(ctx context.Context, previous protocol.RunID, sta
 	if err := o.checkContinuation(ctx, previous, request); err != nil { // Stopping a run cannot be undone.
 		return id, source, err
 	}
-	if start.Version != nil {
-		if _, err := o.Client.GetPlan(ctx, previous, *start.Version, nil); err != nil {
-			return id, source, err
-		}
-	}
 	if start.Objective != "" {
 		specification, _, err := o.Client.GetSpecification(ctx, previous)
 		if err := cmp.Or(err, specification.SetObjective(start.Objective)); err != nil {
+			return id, source, err
+		}
+	}
+	var initial adapter.Version
+	if start.Version != nil { // The publication that follows the stop can delete that version.
+		if initial, err = o.downloadStart(ctx, previous, *start.Version, start.Objective); err != nil {
 			return id, source, err
 		}
 	}
@@ -159,8 +160,11 @@ func (o *Operator) ContinueRun(ctx context.Context, previous protocol.RunID, sta
 	if err := o.Client.ControlRun(ctx, previous, protocol.ActionStop); err != nil {
 		return id, source, err
 	}
-	if source, err = o.selectSource(ctx, previous, start); err == nil {
-		id, err = o.createRunFromVersion(ctx, previous, source.Version, start.Objective, request)
+	if source, err = o.selectSource(ctx, previous, start); err == nil && start.Version == nil {
+		initial, err = o.downloadStart(ctx, previous, source.Version, start.Objective)
+	}
+	if err == nil {
+		id, err = o.SubmitRun(ctx, request, initial)
 	}
 	if err != nil {
 		// Without --run, a repetition would stop the new run if that was created.
@@ -226,19 +230,16 @@ func DescribeVersionChoices(version, unconfirmedVersion uint32) string {
 	return choices + "and --last is unverified"
 }
 
-func (o *Operator) createRunFromVersion(ctx context.Context, previous protocol.RunID, version uint32, objective string, request protocol.RunRequest) (protocol.RunID, error) {
+func (o *Operator) downloadStart(ctx context.Context, previous protocol.RunID, version uint32, objective string) (adapter.Version, error) {
 	source, err := o.openRun(ctx, previous)
 	if err != nil {
-		return protocol.RunID{}, err
+		return adapter.Version{}, err
 	}
 	initial, err := source.downloadVersion(ctx, version)
 	if err == nil && objective != "" {
 		err = initial.Specification.SetObjective(objective)
 	}
-	if err != nil {
-		return protocol.RunID{}, err
-	}
-	return o.SubmitRun(ctx, request, initial)
+	return initial, err
 }
 
 func stageBlob(content []byte) client.StagedBlob {

@@ -65,7 +65,7 @@ class Member:
     """
 
     def __init__(self, member_directory: str | Path, experiment: str = "") -> None:
-        self.directory = Path(member_directory)
+        self.directory = Path(member_directory).absolute()  # The caller may change its working directory.
         self.run_directory = get_run_directory(self.directory, experiment)
         self.losses: dict[int, float] = {}
         self._agent = SharedAgent(self.directory, experiment)

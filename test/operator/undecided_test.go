@@ -1,8 +1,10 @@
 package operator_test
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -42,7 +44,7 @@ func TestContinuedRunWithHalfOfItsTrainersStoppedDeliversNoWorseVersion(t *testi
 	c.submitLosses(firms, slices.Repeat([]float64{3}, 8)...)
 	c.runCommand("export", "first")
 
-	c.runCommand("run", "continue", "--rounds=3", "--set=quorum_percent=50")
+	c.runCommand("run", "continue", "--rounds=3", "--set=quorum_percent=50", "--set=deadline_seconds=60") // Killed trainers may be awaited until then.
 	c.submitLosses(firms, 3, 3, 3)
 	c.trainWithoutLosses(firms[4:])
 	for _, silent := range firms[4:] { // A clean stop would also halve the quorum.
@@ -117,10 +119,16 @@ func TestRestoreDeliversNoOtherVersionThanTheOriginalCluster(t *testing.T) {
 	c.runCommand("cluster", "backup", "backup")
 	c.submitLosses(firms, 2.5)
 	require.EqualValues(t, 2, runJSON[operator.Export](c.shell, "export", "original").Version)
+	c.runCommand("cluster", "backup", "decided")
 
 	c.eraseCoordinators()
 	c.runCommand("cluster", "restore", "backup")
 	c.expectError(4, "--version 1 is no worse than the start", "export", "restored")
+
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "decided")
+	c.runCommand("export", "restored")
+	require.Contains(t, c.readFile("restored/README.md"), "most members measured it")
 }
 
 // The second member's loss is 2.5% above a lucky first report.
@@ -200,4 +208,39 @@ func TestMemberGetsItsResultAfterTheNextRunHasOmittedIt(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, result.Version)
 	require.FileExists(t, result.VersionPath)
+}
+
+func TestRunContinuesFromAVersionThatItsStopDeletes(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(2)
+	c.writeAdapter("initial")
+	c.createRun("initial", "version_retention=2", "checkpoint_interval=1", "quorum_percent=100", "minimum_updates=1")
+	for range 4 {
+		c.trainWithoutLosses(firms)
+	}
+	c.submitDelta(firms[0], c.waitForTask(firms[0], c.getRun()), 0)
+	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, 1, c.getRun().Round.SavedCount) })
+	c.runCommand("export", "oldest", "--version=2")
+	c.stopAgents(firms[:1])
+	c.runCommand("run", "continue", "--version=2")
+	require.Equal(t, c.readAdapter("oldest"), c.readVersion(firms[1]))
+}
+
+func TestVoterThatLosesContactAtTheEndIsAwaited(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(2)
+	c.writeAdapter("initial")
+	run := c.createRun("initial", "rounds=1")
+	c.trainWithLosses(firms, 3, 3)
+	c.submitLosses(firms, 2)
+	firms[1].agent.KillProcess()
+	ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
+	defer cancel()
+	_, err := c.cluster.Operator.Client.WaitForResult(ctx, run.ID)
+	require.Error(t, err)
+
+	c.submitLosses([]*firm{c.startAgent("firm-1")}, 2)
+	require.EqualValues(t, 1, runJSON[operator.Export](c.shell, "export", "result").Version)
 }

@@ -46,6 +46,8 @@ const (
 	voteMissing vote = iota
 	voteAccept
 	voteReject
+	// voteAbstain is that of a member whose loss does not count. Unlike a missing vote, it cannot become an acceptance.
+	voteAbstain
 )
 
 // scoreFinder returns a member's score of the weights of version.
@@ -86,12 +88,14 @@ func (c Comparison) compareWithStart(report Report, version uint32, findScore sc
 	score, hasScore := findScore(report, version)
 	start, hasStart := findScore(report, c.StartVersion)
 	switch {
+	case hasScore && !hasStart && !c.hasRelevantLoss(report): // It is not asked for the start.
+		return voteAbstain
 	case !hasScore || !hasStart:
 		return voteMissing
 	case c.isWorse(report, score, start, 0):
 		return voteReject
 	case !c.hasRelevantLoss(report):
-		return voteMissing
+		return voteAbstain
 	}
 	return voteAccept
 }
@@ -121,10 +125,10 @@ func getResultTolerance(report Report, best Score) float64 {
 	return min(resultTolerance*report.BaseLoss, improvementTolerance*max(0, report.BaseLoss-best.Loss))
 }
 
-// countVotes returns voteAccept if most voters accept, and voteReject if at least half reject. The two exclude each other,
-// and one holds once every voter has voted.
+// countVotes returns voteAccept if most voters accept, and voteReject if at least half reject. Otherwise it returns
+// voteAbstain if abstentions leave no majority that could accept, so there is an outcome once every voter has voted.
 func (c Comparison) countVotes(castVote func(Report) vote) vote {
-	var counts [voteReject + 1]int
+	var counts [voteAbstain + 1]int
 	for _, report := range c.Reports {
 		counts[castVote(report)]++
 	}
@@ -133,6 +137,8 @@ func (c Comparison) countVotes(castVote func(Report) vote) vote {
 		return voteAccept
 	case counts[voteReject] > 0 && 2*counts[voteReject] >= len(c.Reports):
 		return voteReject
+	case counts[voteAbstain] > 0 && 2*(counts[voteReject]+counts[voteAbstain]) >= len(c.Reports):
+		return voteAbstain
 	}
 	return voteMissing
 }
@@ -197,7 +203,7 @@ func (c Comparison) UpdateSelection(candidates []uint32) Selection {
 }
 
 // SelectResult follows UpdateSelection. The result is the last version if most voters accept it, and the best version if at
-// least half reject the last and most confirm the best. It becomes the ConfirmedVersion of selection.
+// least half do not and most confirm the best. It becomes the ConfirmedVersion of selection.
 func (c Comparison) SelectResult() (selection Selection, isDecided bool) {
 	countLastVotes := func(getTolerance func(Report, Score) float64) vote {
 		return c.countVotes(func(report Report) vote {
@@ -212,7 +218,8 @@ func (c Comparison) SelectResult() (selection Selection, isDecided bool) {
 		if selection.ConfirmedVersion = c.LastVersion; !isBestConfirmed || countLastVotes(getZeroTolerance) == voteAccept {
 			selection.BestVersion = c.LastVersion
 		}
-	case outcome == voteReject && isBestConfirmed:
+	// Abstentions do not discard all training, which the operator may still want.
+	case isBestConfirmed && (outcome == voteReject || (outcome == voteAbstain && c.BestVersion > c.StartVersion)):
 		selection.ConfirmedVersion = c.BestVersion
 	default:
 		return selection, false

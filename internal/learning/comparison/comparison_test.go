@@ -135,6 +135,15 @@ func TestLossOnPublicTextCountsOnlyInAPrivateRun(t *testing.T) {
 	}
 }
 
+func TestAbstentionInADividedVoteKeepsAConfirmedBestVersionButDiscardsNoRun(t *testing.T) {
+	better, worse := losses{0: 2.5, 5: 2.2, 9: 2.1}, losses{0: 2.5, 5: 2.2, 9: 2.6}
+	for bestVersion, expected := range map[uint32]int{5: 5, 0: -1} {
+		c := createComparison(bestVersion, repeatMember(5, better), repeatMember(3, worse))
+		c.markPublic(1)
+		requireResult(t, expected, c)
+	}
+}
+
 func TestDamageOutweighsALowerLoss(t *testing.T) {
 	for _, test := range []struct {
 		startDamage, damage float64

@@ -15,6 +15,7 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.map_factors import decompress_levels, expand_levels
+from sparsemerge.training.parametrizations import remove_parametrization
 from sparsemerge.training.preconditioner import Preconditioner
 
 FILE_NAME = "coordinate_map.safetensors"
@@ -168,7 +169,7 @@ class CoordinateMap:
                 module = model.get_submodule(module_name)
                 parametrize.register_parametrization(module, attribute, self.tensor_maps[name], unsafe=True)
                 stack.callback(self._convert_to_plain, name, tensor)
-                stack.callback(parametrize.remove_parametrizations, module, attribute, leave_parametrized=False)
+                stack.callback(remove_parametrization, module, attribute)
                 hook = module.register_state_dict_post_hook(functools.partial(_store_plain_tensor, attribute))
                 stack.callback(hook.remove)
                 load_tensor = functools.partial(_load_plain_tensor, self.tensor_maps[name], attribute)

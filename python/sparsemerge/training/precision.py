@@ -14,6 +14,7 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.fingerprints import list_quantized_modules
 from sparsemerge.training.hardware import supports_bfloat16
 from sparsemerge.training.models import list_blocks
+from sparsemerge.training.parametrizations import remove_parametrization
 from sparsemerge.training.predictions import Predictions, compute_predictions, disable_dropout
 
 logger = logging.getLogger(__name__)
@@ -228,4 +229,4 @@ class MasterWeights:
                 if len(parametrizations) > 1:
                     del parametrizations[-1]
                 else:
-                    parametrize.remove_parametrizations(module, name, leave_parametrized=False)
+                    remove_parametrization(module, name)

@@ -69,11 +69,24 @@ def compute_predictions(model: Any, tokens: torch.Tensor, call_model: Callable[.
     inputs: dict[str, Any] = {"input_ids": tokens.to(model.device), "output_hidden_states": has_features}
     if model.config.is_encoder_decoder:
         inputs["decoder_input_ids"] = inputs["input_ids"]
-    output = (call_model or model)(**inputs, return_dict=True)
+    with _allow_unpadded_batch(model.config) if has_features else contextlib.nullcontext():
+        output = (call_model or model)(**inputs, return_dict=True)
     logits, hidden_states = output.get("logits"), output.get("decoder_hidden_states") or output.get("hidden_states")
     return Predictions(
         None if logits is None else logits.flatten(0, -2), hidden_states[-1].flatten(0, -2) if has_features else None
     )
+
+
+@contextlib.contextmanager
+def _allow_unpadded_batch(config: Any) -> Iterator[None]:
+    """A decoder classifier refuses several sequences unless it has a pad_token_id. No token has the id -1."""
+    if is_missing := getattr(config, "pad_token_id", 0) is None:
+        config.pad_token_id = -1
+    try:
+        yield
+    finally:
+        if is_missing:
+            config.pad_token_id = None
 
 
 @contextlib.contextmanager
