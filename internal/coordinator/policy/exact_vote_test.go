@@ -128,3 +128,17 @@ func TestReportsRenewOnlyWhatRemainsOfTheWait(t *testing.T) {
 		require.Equal(t, wait.Elapsed, e.run.Evaluation.FinalVote.Wait.Elapsed)
 	}
 }
+
+func TestEvaluationsThatOutlastTheOpenVersionsSelectTheBestAndPause(t *testing.T) {
+	const interval = 18
+	e := newEvaluatedRun(t, 7)
+	for index, loss := range []float64{3, 2, 2.5, 2.5, 2.5} {
+		require.False(t, e.run.Paused)
+		for range interval {
+			e.publishVersion(false)
+		}
+		e.reportScores(protocol.Evaluation{Version: uint32(index * interval), Loss: loss}, sevenMembers...)
+	}
+	require.True(t, e.run.Paused)
+	require.EqualValues(t, interval, e.run.GetResult().Version)
+}

@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"slices"
+
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
@@ -10,13 +12,10 @@ import (
 func PlanSelection(run *round.Run) *round.RecordSelection {
 	evaluation, reports, isFinished := &run.Evaluation, run.GetComparison(), run.Ending == protocol.RunFinished
 	command := &round.RecordSelection{Run: run.ID, Revision: evaluation.Revision, LastVersion: run.GetVersion(), ClosesNomination: IsNominationClosing(run)}
-	var candidates []uint32
-	for version := evaluation.FirstOpenVersion; version <= reports.LastVersion; version++ {
+	candidates := slices.DeleteFunc(reports.ListCandidates(), func(version uint32) bool {
 		// Only exact scores compare the last weights of a finished run with the best version.
-		if !isFinished || (!evaluation.FinalVote.IsNominationClosed && version < reports.LastTrainedVersion) {
-			candidates = append(candidates, version)
-		}
-	}
+		return !run.IsRetained(version) || (isFinished && (evaluation.FinalVote.IsNominationClosed || version >= reports.LastTrainedVersion))
+	})
 	if reports.Selection = reports.UpdateSelection(candidates); isFinished {
 		reports.Selection, command.IsDecided = reports.SelectResult()
 	} else {

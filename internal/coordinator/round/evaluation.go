@@ -22,7 +22,7 @@ type Evaluation struct {
 	// Reports has each member's scores on its newest sample, and SampleCounts the number of its samples.
 	Reports      map[uint32]comparison.Report `json:"reports"`
 	SampleCounts map[uint32]uint32            `json:"sample_counts"`
-	// Curve covers the versions below FirstOpenVersion. Of those, only the start, the best and the confirmed one take further reports.
+	// Curve covers the versions below FirstOpenVersion. Later reports of those do not change it.
 	Curve            []protocol.LossPoint `json:"curve"`
 	FirstOpenVersion uint32               `json:"first_open_version,omitzero"`
 	// StartVersion is 0, except in a run of an earlier release, which may have deleted that version.
@@ -111,8 +111,8 @@ func (r *Run) findLastTrainedVersion() uint32 {
 	}
 }
 
-// Evaluate stores a member's first evaluation, on one sample, of an open or a pinned version.
-// That of a version replaces that of its preview.
+// Evaluate stores a member's first evaluation, on one sample, of an open or a pinned version, or of a retained one that
+// is the newest that the member has evaluated. That of a version replaces that of its preview.
 type Evaluate struct {
 	Run        protocol.RunID      `json:"run"`
 	Member     uint32              `json:"member"`
@@ -135,7 +135,8 @@ func (c *Evaluate) computeDecision(s *State, _ *Command) (decision, error) {
 		earlier, isReported := report.Scores[score.Version]
 		isNew = !isReported || (earlier.IsPreview && !score.IsPreview)
 	}
-	if !isNew || (score.Version < e.FirstOpenVersion && !slices.Contains(e.listPinnedVersions(), score.Version)) {
+	isOpen := score.Version >= e.FirstOpenVersion || slices.Contains(e.listPinnedVersions(), score.Version)
+	if !isNew || (!isOpen && (e.Reports[c.Member].HasScoreAfter(score.Version) || !run.IsRetained(score.Version))) {
 		return decision{}, nil
 	}
 	return newEffect(func(auditor) {

@@ -100,7 +100,7 @@ func (c *RecordSelection) computeDecision(s *State, _ *Command) (decision, error
 	}
 	e, vote := &run.Evaluation, &run.Evaluation.FinalVote
 	isFinal := run.Ending == protocol.RunFinished && c.LastVersion == run.GetVersion()
-	isValid := c.Selection != nil && run.isRetained(c.Selection.BestVersion) && run.isRetained(c.Selection.ConfirmedVersion)
+	isValid := c.Selection != nil && run.IsRetained(c.Selection.BestVersion) && run.IsRetained(c.Selection.ConfirmedVersion)
 	selects := isValid && (e.Selection == nil || *c.Selection != *e.Selection)
 	pauses := c.Pause != nil && c.Pause.Version > e.LastPauseVersion && !run.Paused && run.Ending == ""
 	closes := isFinal && c.ClosesNomination && !vote.IsNominationClosed
@@ -142,7 +142,8 @@ func (r *Run) recordResult(isDecided bool, log auditor) {
 	log(protocol.AuditRecord{Event: protocol.EventResultRecorded, Run: r.ID, Round: result.LastVersion, Detail: detail})
 }
 
-func (r *Run) isRetained(version uint32) bool {
+// IsRetained reports whether version can be downloaded.
+func (r *Run) IsRetained(version uint32) bool {
 	_, err := r.PlanDownload(version, nil)
 	return err == nil
 }

@@ -6,7 +6,11 @@
 // The functions are pure. Only their results are replicated, so a change to them affects no stored log.
 package comparison
 
-import "sparsemerge/internal/format/protocol"
+import (
+	"slices"
+
+	"sparsemerge/internal/format/protocol"
+)
 
 // journal/paired-evaluation.md has the reasons for these constants.
 const (
@@ -184,6 +188,22 @@ func (c Comparison) verifySelection() Selection {
 		selection.ConfirmedVersion = max(selection.ConfirmedVersion, c.BestVersion)
 	}
 	return selection
+}
+
+// ListCandidates returns the versions after the best of which most voters have a score, in ascending order.
+func (c Comparison) ListCandidates() (versions []uint32) {
+	counts := map[uint32]int{}
+	for _, report := range c.Reports {
+		for version := range report.Scores {
+			if version > c.BestVersion {
+				if counts[version]++; counts[version] == len(c.Reports)/2+1 {
+					versions = append(versions, version)
+				}
+			}
+		}
+	}
+	slices.Sort(versions)
+	return versions
 }
 
 // UpdateSelection takes candidates in ascending order, and nominates each that most voters find no worse than the start and

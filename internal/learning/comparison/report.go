@@ -44,6 +44,11 @@ func (r Report) findReference(limit uint32) (reference uint32, isFound bool) {
 	return reference, isFound
 }
 
+// HasScoreAfter reports whether a newer version than version has a score.
+func (r Report) HasScoreAfter(version uint32) bool {
+	return len(r.Scores) > 0 && r.listNewestVersions(1)[0] > version
+}
+
 // listNewestVersions returns the newest count versions that have a score, or all if there are fewer.
 func (r Report) listNewestVersions(count int) []uint32 {
 	versions := slices.AppendSeq(make([]uint32, 0, len(r.Scores)), maps.Keys(r.Scores))
