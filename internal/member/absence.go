@@ -57,7 +57,8 @@ func (a *runAgent) publishAbsence(ctx context.Context, view *timedView, reason s
 		return a.cluster.WithdrawFromRun(ctx, view.Run, protocol.Withdrawal{Reason: reason, IsTemporary: true, IsAway: true})
 	}
 	// The cluster may or may not have this update, so the member can send no other. The round must close without it.
-	if a.uploads.isReleasedOutboxWithheld() {
+	outbox := a.store.getState().Run.GetOutbox()
+	if hasEarlierKey := outbox != nil && outbox.Round == view.Version+1 && !isSignedWith(outbox, a.key); hasEarlierKey || a.uploads.isReleasedOutboxWithheld() {
 		if (view.Member.Declining && !view.Member.Away) || !view.RoundOpen || view.Member.LastSavedRound > view.Version {
 			return nil
 		}

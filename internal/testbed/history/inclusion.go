@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -73,11 +74,10 @@ func (c *Checker) checkMinimumUpdates(manifest protocol.Manifest, entryCounts []
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	record, plan := c.getRound(manifest.Version), manifest.Plan
-	admittedCount := min(plan.EntryLimit, plan.ByteLimit, c.config.Partitioning.GetParameterCount()/max(1, plan.PartitionPeriod))
 	descriptor, count := record.descriptor, 0
 	for index, entryCount := range entryCounts {
 		isLight := c.hasEqualWeights() && manifest.Updates[index].Weight < record.referenceWeight
-		if !isLight && entryCount >= max(1, admittedCount/nearlyEmptyDivisor) {
+		if !isLight && entryCount >= c.computeMinimumEntries(plan) {
 			count++
 		}
 	}
@@ -89,6 +89,26 @@ func (c *Checker) checkMinimumUpdates(manifest protocol.Manifest, entryCounts []
 	if descriptor != nil && len(manifest.Updates) > descriptor.QuorumCount && (minimum <= 1 || count > minimum) {
 		c.addViolation(RoundClose, "round %d saved %d updates, above its quorum of %d", manifest.Version, len(manifest.Updates), descriptor.QuorumCount)
 	}
+}
+
+func (c *Checker) computeMinimumEntries(plan protocol.Plan) int {
+	admittedCount := min(plan.EntryLimit, plan.ByteLimit, c.config.Partitioning.GetParameterCount()/max(1, plan.PartitionPeriod))
+	return max(1, admittedCount/nearlyEmptyDivisor)
+}
+
+// isMinimumUnreachable reports whether so many members have sent a nearly empty update that the rest of the roster is below
+// minimum_updates. It requires c.mutex.
+func (c *Checker) isMinimumUnreachable(record *roundRecord) bool {
+	senders := map[uint32]bool{}
+	for _, submission := range record.submissions {
+		if _, payload, err := protocol.ParseUpdate(submission.update.Content); err == nil && len(submission.update.ExpectedRefusals) == 0 {
+			entries, err := codec.DecodeUpdate(c.config.Partitioning, payload)
+			if err == nil && len(entries.Indices) < c.computeMinimumEntries(record.descriptor.Plan) {
+				senders[submission.update.Member] = true
+			}
+		}
+	}
+	return len(senders) > 0 && record.descriptor.RosterCount-len(senders) < c.computeMinimumUpdates(record.descriptor)
 }
 
 // computeMinimumUpdates applies the documented default: half the quorum, from 4 to 20, for all the run's members.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -111,6 +112,19 @@ func TestCheckerDerivesTheMinimumEntriesFromTheAdmittedIndices(t *testing.T) {
 		manifest := protocol.Manifest{Version: 1, Plan: testPlan, Updates: make([]protocol.SavedUpdate, 3)}
 		manifest.Plan.EntryLimit, manifest.Plan.PartitionPeriod = testParameterCount, 2
 		h.checkMinimumUpdates(manifest, []int{minimumCount, minimumCount, entryCount})
+		require.Equal(t, expected, h.listViolatedGuarantees())
+	}
+}
+
+func TestCheckerAcceptsAnEarlyEmptyRoundOnlyIfItCannotReachItsMinimum(t *testing.T) {
+	const minimumUpdates = 3
+	for emptyCount, expected := range map[uint32][]Guarantee{testMemberCount - minimumUpdates: {RoundClose}, testMemberCount - minimumUpdates + 1: nil} {
+		h := newTestHistory(t)
+		h.config.MinimumUpdates = minimumUpdates
+		for member := range emptyCount {
+			h.sendEntries(member+1, codec.Entries{})
+		}
+		h.publishUpdates()
 		require.Equal(t, expected, h.listViolatedGuarantees())
 	}
 }

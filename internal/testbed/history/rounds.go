@@ -178,6 +178,9 @@ func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 		}
 	}
 	isCutShort := savedCount < quorumCount && (c.stoppedRound == 0 || round < c.stoppedRound)
+	if isCutShort && savedCount == 0 && c.isMinimumUnreachable(record) {
+		isCutShort = false
+	}
 	if longest := record.closedBefore.Sub(previous.openAfter); isCutShort && longest < deadline-clockTolerance {
 		c.addViolation(RoundClose, "round %d closed with %d of %d updates after at most %s, before its deadline of %s",
 			round, savedCount, descriptor.QuorumCount, longest, deadline)
