@@ -52,6 +52,10 @@ def describe_email(content):
         ),
         (b"To: Jane @ Acme <jane@acme.example>", "to=*@acme.example"),
         (b"To: bob@bolt.example\r\nTo: jane@xn--mller-kva.example", "to=*@müller.example"),
+        (b"To: jane(legal)@acme.\r\n example", "to=jane@acme.example"),
+        (b"To: Jane Doe <jane@acme.example>", "to=Jane Doe <jane@acme.example>"),
+        (b"Keywords: lease, privileged", "keywords=privileged"),
+        (b"Subject: =?utf-8?q?Why?_Project_Falcon?=", "subject=*Project Falcon"),
         (b"Sender: jane@acme.example", "from=*@acme.example"),
         (b"From: J\xfcrgen <j@acme.example>", "from=Jürgen"),
         (b"Subject: RE: Project\r\n\tFalcon", "subject=*Project Falcon*"),
@@ -137,6 +141,21 @@ def test_attached_email_is_read_in_any_transfer_encoding(encoding, encode):
     content = format_multipart(b"mixed", format_part(b"Notice"), part)
     assert describe_email(content) == {"body.txt": "Notice", "attachment.eml/body.txt": "Grüße"}
     assert list_used_texts("a.eml", content, "from=*@acme.example") == ["Notice"]
+
+
+@pytest.mark.parametrize(
+    ("part", "expected"),
+    [
+        (b"Content-Disposition: attachment;\nfilename=a.txt\nContent-Transfer-Encoding: base64\n\nUmVudA==", "Rent"),
+        (b"X-Note: a\nline without a name\nContent-Type: text/html\n\n<s>Fee</s>Rent", "Rent"),
+        (b"Content-Transfer-Encoding: base64\n\nUmVudA==\n\n-- \nThe footer of a list", "Rent"),
+        (b'Content-Type: text/plain; charset="a\0"\n\nRent', "Rent"),
+        (b"Content-Type: text/plain\nRent\nNote: due", "Rent\nNote: due"),
+    ],
+)
+def test_irregular_part_has_its_text(part, expected):
+    for content in (part, format_multipart(b"mixed", part)):
+        assert list(describe_email(content).values()) == [expected]
 
 
 def test_email_without_its_boundary_is_reported():

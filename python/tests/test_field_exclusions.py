@@ -94,6 +94,13 @@ def test_rest_of_a_row_with_unquoted_line_breaks_is_withheld_with_it(rows):
     assert list_used_texts("a.tsv", f"client\ttext\n{rows}\nBolt\tpublic\n", "client=Acme") == ["public"]
 
 
+def test_lines_of_a_quoted_cell_are_matched_only_if_they_may_be_rows():
+    content = 'text\tclient\n"a\tBolt\nsecret\tAcme\nb\nc\nd\ne"\tBolt\npublic\tBolt\n'
+    assert list_used_texts("a.tsv", content, "client=Acme") == ["public"]
+    content = 'client,text\nBolt,"Between\nAcme, Inc."\nBolt,"Rent, net"\n'
+    assert len(list_used_texts("a.csv", content, "client=Acme")) == 2
+
+
 def test_unicode_path_field_names_a_member():
     field = struct.pack("<BI", 1, zlib.crc32(b"_/a.txt")) + "Ø/a.txt".encode()
     (entry := zipfile.ZipInfo("_/a.txt")).extra = struct.pack("<HH", 0x7075, len(field)) + field

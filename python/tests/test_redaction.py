@@ -241,7 +241,9 @@ def test_short_list_is_read_in_any_code_page(tmp_path, term, encoding):
         *("$<875> (<eight hundred seventy-five>)", "<Eight Hundred> (<800>) Dollars", "<875> million U.S. dollars"),
         *("<Seventy-Five and 50/100> Dollars", "a <seventy>-dollar fee", "<875> kr", "<12,34,567>"),
         *("$<875> and 30 days", "$<875> or 5% of the price"),
-        "Section 4.2 binds two parties for thirty (30) days",
+        *("<twelve> (<12>) million dollars", "<12> (<twelve>) million euros", "<fifty> dollars (<50>)", "<875> (USD)"),
+        *("Price (USD): <875>", "<ten thousand> united states dollars", "(ii) <Five Hundred> Dollars"),
+        "Section 4.2 binds two parties for thirty (30) days at ten percent (10)",
     ],
 )
 def test_no_part_of_an_amount_remains_and_the_rest_does(form):

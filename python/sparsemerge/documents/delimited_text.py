@@ -70,8 +70,7 @@ def read_delimited_rows(source: Source, open_text: TextOpener) -> Iterator[Row |
     dialect = _find_dialect(open_text, header, source.has_suffix(".tsv"))
     # A quoted cell of several lines can also be several rows without quoting.
     is_ambiguous = (
-        dialect["delimiter"] != ","
-        and not dialect.keys() & {"quoting", "doublequote"}
+        not dialect.keys() & {"quoting", "doublequote"}
         and len(header.cells) > 1
         and '"' not in "".join(itertools.islice(io.StringIO(prefix), header.line_count))
         and _fits_dialect(open_text, header, dialect | NO_QUOTING)
@@ -95,8 +94,10 @@ def read_delimited_rows(source: Source, open_text: TextOpener) -> Iterator[Row |
             if sorted(row) == sorted(names):  # The header of an appended file.
                 names = row
                 continue
-            cells, line_cells = tuple(zip(names, row, strict=False)), _split_lines(header, names, lines)
-            if is_ambiguous and line_cells:
+            cells, line_cells = tuple(zip(names, row, strict=False)), list[Fields]()
+            if is_ambiguous or header.delimiter != ",":
+                line_cells = _split_lines(header, names, lines)
+            if is_ambiguous and line_cells and header.delimiter != ",":  # With commas, quoting is the standard.
                 is_split = header.delimiter in UNQUOTED_DELIMITERS
                 detail = f"its {len(lines)} lines may be one quoted row or one row each, and are read as the "
                 detail += f"{'latter' if is_split else 'former'}; save the file as CSV with commas"
@@ -112,12 +113,15 @@ def read_delimited_rows(source: Source, open_text: TextOpener) -> Iterator[Row |
 
 
 def _split_lines(header: _Header, names: list[str], lines: list[str]) -> list[Fields]:
-    """Returns the cells of the `lines` of one row, if most of them would be rows of their own without quoting."""
+    """Returns the cells of the `lines` of one row, that would be rows of their own without quoting.
+
+    If prose has the delimiter, most lines must be such rows.
+    """
     if len(lines) < 2 or len(names) < 2:
         return []
     rows = [line.rstrip("\n").split(header.delimiter) for line in lines if line.strip()]
     aligned_rows = [tuple(zip(names, row, strict=False)) for row in rows if header.has_width(row)]
-    return aligned_rows if 2 * len(aligned_rows) > len(rows) else []
+    return aligned_rows if header.delimiter in UNQUOTED_DELIMITERS or 2 * len(aligned_rows) > len(rows) else []
 
 
 def _find_header(prefix: str) -> _Header | None:

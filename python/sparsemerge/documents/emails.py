@@ -4,7 +4,9 @@ import binascii
 import codecs
 import collections
 import contextlib
+import email.errors
 import email.policy
+import itertools
 import re
 from collections.abc import Iterator
 from email.message import Message
@@ -34,8 +36,14 @@ EMAIL_TYPES = ("attached-message/rfc822", "attached-message/global")
 # A charset applies only to these, because some programs declare one for every attachment.
 TEXT_SUFFIXES = (".txt", ".md", ".html", ".htm", ".xhtml", ".csv", ".tsv", ".json", ".jsonl", ".ndjson")
 HEADER_LINE = re.compile(rb"([!-9;-~]+)[ \t]*:")
+# A body without an empty line before it can have lines such as "Note: a", but hardly these.
+STANDARD_HEADER_LINE = re.compile(
+    rb"(?i)(from|to|b?cc|sender|subject|keywords|date|mime-version|message-id|(content|resent|x)-[\w-]+)[ \t]*:"
+)
+# A mailing list appends its footer to the encoded body.
+BASE64_END = re.compile(rb"=\r?\n\r?\n|\n[-_]{2}")
 HEADER_END = re.compile(rb"\n\r?\n|\r\r(?!\n)|\Z")
-ENCODED_WORD = re.compile(r"=\?([^?\s*]*)[^?\s]*\?([bq])\?([^?]*)\?=(?:\s+(?==\?[^?\s]*\?[bq]\?))?", re.IGNORECASE)
+ENCODED_WORD = re.compile(r"=\?([^?\s*]*)[^?\s]*\?([bq])\?(.{0,2000}?)\?=(?:\s+(?==\?[^?\s]*\?[bq]\?))?", re.IGNORECASE)
 FLOWED_LINE_END = re.compile(r"(?<!^--) \n(?=[^\n>])", re.MULTILINE)
 
 
@@ -73,16 +81,16 @@ class _Part(Message):
 
 def parse_email(content: bytes) -> tuple[Fields, list[EmailPart]]:
     """Returns the fields that exclusions match, and the parts. Raises ValueError if `content` is no email."""
-    content = _repair_headers(content.removeprefix(codecs.BOM_UTF8).lstrip(b"\r\n"))
-    message = email.message_from_bytes(content, _Part, policy=_RawHeaderPolicy())
+    message = _parse_part(content.removeprefix(codecs.BOM_UTF8).lstrip(b"\r\n"))
     if not any(name in message for name in ("from", "date", "subject", "content-type")):
         raise ValueError("it has no email headers")
     fields: list[tuple[str, object]] = []
     for name in ("subject", "keywords"):
-        fields += [(name, list_decodings(_decode_header(value))) for value in message.get_all(name, [""])]
+        texts = [text for value in message.get_all(name, [""]) for text in list_decodings(_decode_header(value))]
+        fields.append((name, texts + [item for text in texts if name == "keywords" for item in text.split(",")]))
     for header, name in ADDRESS_HEADERS.items():
         for text in (text for value in message.get_all(header, []) for text in list_decodings(_decode_header(value))):
-            fields.append((name, sorted(split_addresses(text))))
+            fields.append((name, [text, *sorted(split_addresses(text))]))
     parts, counts = [], collections.Counter[str]()
     for part in _list_leaves(message):
         name = _get_part_name(part)
@@ -93,11 +101,34 @@ def parse_email(content: bytes) -> tuple[Fields, list[EmailPart]]:
     return tuple(fields), parts
 
 
+def _parse_part(content: bytes) -> Message:
+    return email.message_from_bytes(_repair_headers(content), _Part, policy=_RawHeaderPolicy())
+
+
+def _repair_part(part: Any) -> Any:
+    """Parses a part again if the parser has ended its headers at an irregular line."""
+    if part.is_multipart() or not any(
+        isinstance(item, email.errors.MissingHeaderBodySeparatorDefect) for item in part.defects
+    ):
+        return part
+    headers = "".join(f"{name}: {value}\n" for name, value in part.raw_items())
+    del part["content-transfer-encoding"]
+    return _parse_part(headers.encode(errors="surrogateescape") + part.get_payload(decode=True))
+
+
 def _repair_headers(content: bytes) -> bytes:
     """Makes a line without a name continue its header. The parser would take all later headers for the body."""
     end = next(HEADER_END.finditer(content)).start()
     lines = content[:end].splitlines(keepends=True)
-    last_index = max((index for index, line in enumerate(lines) if HEADER_LINE.match(line)), default=-1)
+    pairs = enumerate(itertools.pairwise([b"", *lines]))
+    indices = (
+        index
+        for index, (previous, line) in pairs
+        if STANDARD_HEADER_LINE.match(line) or previous.rstrip().endswith(b";")
+    )
+    last_index = max(indices, default=-1)
+    if not any(map(HEADER_LINE.match, lines[: last_index + 1])):
+        return content
     for index, line in enumerate(lines[: last_index + 1]):
         match = HEADER_LINE.match(line)
         lines[index] = match[1] + b":" + line[match.end() :] if match else line if line[:1] in b" \t" else b" " + line
@@ -126,7 +157,7 @@ def _split_header(value: str) -> Iterator[tuple[str, bytes]]:
 
 def _decode_word(content: bytes, charset: str) -> str:
     """Bytes that do not fit `charset` become surrogate escapes, which exclusions match in every code page."""
-    with contextlib.suppress(UnicodeError, LookupError):
+    with contextlib.suppress(ValueError, LookupError):
         return decode_charset(content, charset or ("iso-2022-jp" if b"\x1b$" in content else "utf-8"))
     return content.decode("ascii", "surrogateescape")
 
@@ -141,7 +172,7 @@ def _list_leaves(part: Any) -> list[Message]:
     """Prefers an HTML body, because its plain alternative does not show which text is struck or hidden."""
     if not part.is_multipart():
         return [part]
-    children = [_list_leaves(child) for child in part.get_payload()]
+    children = [_list_leaves(_repair_part(child)) for child in part.get_payload()]
     if part.get_content_subtype() == "alternative" and any(map(_has_html_body, children)):
         children = [
             leaves if _has_html_body(leaves) else [leaf for leaf in leaves if not _is_body(leaf)] for leaves in children
@@ -178,14 +209,14 @@ def _decode_part(part: Any, name: str) -> EmailPart:
     del part["content-transfer-encoding"]
     part["content-transfer-encoding"] = "8bit" if encoding == "base64" else encoding
     content, omissions = part.get_payload(decode=True) or b"", {}
-    content = _decode_base64(content) if encoding == "base64" else content
+    content = _decode_base64(BASE64_END.split(content, 1)[0]) if encoding == "base64" else content
     if not name.lower().endswith(TEXT_SUFFIXES):
         return EmailPart(name, content, {})
     charset = str(part.get_param("charset") or "us-ascii").strip().lower()
     try:
         if charset not in ("us-ascii", "ascii") and content:
             content = decode_charset(content, charset).removeprefix("\N{BYTE ORDER MARK}").encode("utf-8-sig")
-    except (UnicodeError, LookupError):
+    except (ValueError, LookupError):
         if not content.isascii():
             omissions["possibly garbled"] = f"it is not in its declared charset {charset!r}, so that is ignored"
     if str(part.get_param("format")).lower() == "flowed":

@@ -154,7 +154,9 @@ def _list_numbers(text: str) -> set[str]:
 def split_addresses(text: str) -> set[str]:
     """Returns the addresses and display names of a list in any syntax. A strict parser would stop at a defect."""
     text = " ".join(re.sub(r"\\(\W)", r"\1", INVISIBLE_CHARACTER.sub("", text)).split())
-    items = set(ADDRESS.findall(re.sub(" ?@ ?", "@", text)) + ADDRESS.findall(text))
+    # An address may have comments and spaces around its @ and its periods.
+    compact_text = re.sub(r" ?([@.]) ?", r"\1", re.sub(r"\([^()]*\)", "", text))
+    items = {address for item in (text, re.sub(" ?@ ?", "@", text), compact_text) for address in ADDRESS.findall(item)}
     for address in list(items):
         local_part, _, domain = address.rstrip(".").rpartition("@")
         with contextlib.suppress(UnicodeError):

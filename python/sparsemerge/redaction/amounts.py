@@ -30,6 +30,7 @@ FURTHER_CURRENCY_SIGNS = (
     "[Ee]ur",
     "[Gg]bp",
 )
+FURTHER_QUALIFIERS = {"united", "states", r"u\.s\.", "american", "lawful"}
 NUMBER_WORDS = (
     "one two three four five six seven eight nine ten eleven twelve thirteen fourteen fifteen sixteen seventeen "
     "eighteen nineteen twenty thirty forty fourty fifty sixty seventy eighty ninety"
@@ -68,29 +69,39 @@ class AmountPseudonymizer:
         names = {name for name in names if name.isalpha()} | set(FURTHER_CURRENCY_NAMES)
         codes_and_signs = "|".join([*sorted(codes - AMBIGUOUS_CODES), *FURTHER_CURRENCY_SIGNS])
         symbol = rf"(?:\p{{Sc}}|[\u5143\u5186]|(?<!\p{{L}})(?:{codes_and_signs})(?!\p{{L}}))"
-        # Up to three capitalized words can precede the name, as in "United States dollars".
         bare_name = rf"(?i:{'|'.join(sorted(names))})\b"
-        name = rf"(?:\p{{Lu}}[\p{{L}}.]*\s+){{0,3}}{bare_name}"
+        # Up to three words can precede the name, as in "United States dollars".
+        qualifiers = {word.lower() for code in codes for word in numbers.get_currency_name(code, 2, "en").split()[:-1]}
+        qualifier = "|".join(
+            sorted({word for word in qualifiers if word.isalpha()} - {"of", "and", "the"} | FURTHER_QUALIFIERS)
+        )
+        name = rf"(?:(?:\p{{Lu}}[\p{{L}}.]*|{qualifier})\s+){{0,3}}{bare_name}"
         qualified_symbol = rf"(?:\p{{Lu}}[\p{{Lu}}.]{{0,3}}\s?)?{symbol}"
         currency = rf"(?:{qualified_symbol}|{name})"
         figure, scale = rf"(?<figure>{FIGURE})", rf"(?:[\s-]{{0,3}}{MULTIPLIER})?"
         first_word = rf"(?i:{NUMBER_WORDS.replace(' ', '|')}|{SCALE_WORDS}|half|quarter)\b"
         next_word = rf"(?:{first_word}|(?i:{FRACTION_WORDS}|zero|point)\b|{MULTIPLIER}|(?i:\d\d?|no|xx)/100\w*)"
         connector = r"[-\s,]+(?:(?i:and|&|to|or|of|an?)\s+){0,2}"
-        words = rf"(?<words>\b(?={first_word})(?<!\d[\s-]{{0,3}}){first_word}(?:{connector}{next_word}){{0,30}}+)"
+        after_figure = rf"(?<=[\d)][\s-]{{0,3}})(?i:{SCALE_WORDS})\b"  # As in "two (2) million".
+        words = rf"(?<words>\b(?={first_word})(?!{after_figure}){first_word}(?:{connector}{next_word}){{0,30}}+)"
         same_figure = rf"(?=[^()]{{0,60}}\([^()\d]{{0,9}}?(?<same>{FIGURE})|)"
+        # The same number in parentheses, as in "5 (five) million euros".
+        repetition = rf"\s*\((?:{FIGURE}{scale}|{first_word}[^()]{{0,200}})\)"
         prefix = rf"(?:{symbol}|\b{bare_name})"
         # Triples the speed: a match begins at a word only if that is a number word, or precedes a number.
         number_word = first_word.removesuffix(r"\b")
         word_start = rf"(?<!\p{{L}})\p{{L}}++(?:(?<={number_word})|[\W_]*+(?:\d|{first_word}))"
         start = rf"(?=[\p{{Sc}}\d.(\u5143\u5186]|{word_start})"
         alternatives = (
-            rf"(?:{symbol}[\s(\[:|*_~+\u2212-]*+|\b{bare_name}\ ?(?=\d|\.\d)(?!{FIGURE}{OTHER_UNIT})){figure}"
+            rf"(?:{symbol}(?:\):)?[\s(\[:|*_~+\u2212-]*+|\b{bare_name}\ ?(?=\d|\.\d)(?!{FIGURE}{OTHER_UNIT})){figure}"
             rf"(?:{scale}{RANGE_SEPARATOR}{figure}(?!{OTHER_UNIT}))*"
             rf"|(?<![\d.,]){figure}(?:{scale}{RANGE_SEPARATOR}{figure})?"
-            rf"(?={scale}(?:[.,]-+)?(?:\)(?<=\({FIGURE}{scale}\)))?[\s-]*+(?:{qualified_symbol}(?!\s?\.?\d)|{name}))"
+            rf"(?={scale}(?:[.,]-+|{repetition}|\)(?<=\({FIGURE}{scale}\)))?{scale}[\s-]*+"
+            rf"(?:{qualified_symbol}(?!\s?\.?\d)|{name}|\({symbol}\)))"
+            rf"|\((?<=\b{bare_name}\s*\(){figure}(?={scale}\))"
             rf"|(?<figure>{GROUPED_FIGURE})"
-            rf"|{words}(?=[\s-]+{currency}|\s*\(\s*(?:{currency}|{FIGURE}{scale}\s*\)?\s*{currency})){same_figure}"
+            rf"|{words}(?=(?:{repetition}|\))?{scale}[\s-]+{currency}|\s*\(\s*(?:{currency}|{FIGURE}{scale}\s*{currency}))"
+            rf"{same_figure}"
             rf"|{prefix}[\s:(]*+{words}(?!{OTHER_UNIT}){same_figure}"
             # The words can also repeat a figure, as in "$500 (five hundred)".
             rf"|\((?<={prefix}\s*(?<same>{FIGURE}){scale}(?:/-)?\s*\(|\d\s*{prefix}\s*\()"
