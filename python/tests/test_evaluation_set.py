@@ -241,7 +241,8 @@ def convert_to_format_8(statements):
         database.executescript(f"""{VERSION_6_SCHEMA} ATTACH 'new.sqlite' AS new; PRAGMA user_version = 8;
             PRAGMA secure_delete = ON;
             INSERT INTO files SELECT id, path, signature, contract_count, scan FROM new.files;
-            INSERT INTO contracts SELECT * FROM new.contracts; INSERT INTO copies SELECT * FROM new.copies;
+            INSERT INTO contracts SELECT id, digest, objective, length, group_key, unit, is_held_out FROM new.contracts;
+            INSERT INTO copies SELECT * FROM new.copies;
             INSERT INTO samples SELECT contract, objective, key, text FROM new.passages;
             INSERT INTO sketches SELECT * FROM new.sketches;
             ALTER TABLE contracts ADD is_edited DEFAULT 0; ALTER TABLE absent_files ADD is_held_out;
