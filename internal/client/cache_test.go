@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/wait"
 )
@@ -25,7 +26,7 @@ import (
 func startWithCache(t *testing.T, content []byte, cacheHTTP *http.Client, cacheAddresses ...string) *client.Client {
 	coordinator := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == protocol.RouteView.FormatPath() {
-			_ = json.NewEncoder(writer).Encode(protocol.View{Caches: cacheAddresses})
+			_ = json.NewEncoder(writer).Encode(protocol.View{Caches: cacheAddresses, Member: protocol.MemberView{ID: 1}, SlowestLinkMbit: 0.01})
 		} else {
 			http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
 		}
@@ -178,4 +179,44 @@ func TestProbeReadsLittleOfAnEndlessResponse(t *testing.T) {
 	defer cache.Close()
 	startWithCache(t, content, cache.Client(), cache.Listener.Addr().String())
 	require.Less(t, <-sentBytes, 64<<20, "expected only what the sockets buffer")
+}
+
+// The faulty cache sends a wrong prefix, and is left without a failure, as a slow one is.
+func TestWrongPrefixOfACacheCostsOneDownload(t *testing.T) {
+	t.Parallel()
+	content, manifest := createDelta()
+	startCache := func(serve http.HandlerFunc) *httptest.Server {
+		cache := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != protocol.RouteCacheIndex.FormatPath() {
+				serve(writer, request)
+			}
+		}))
+		t.Cleanup(cache.Close)
+		return cache
+	}
+	var faultyCount, honestCount atomic.Int64
+	faulty := startCache(func(writer http.ResponseWriter, request *http.Request) {
+		for faultyCount.Add(1); wait.SleepForDuration(request.Context(), 100*time.Millisecond); {
+			_, _ = writer.Write([]byte{^content[0]})
+			_ = http.NewResponseController(writer).Flush()
+		}
+	})
+	honest := startCache(func(writer http.ResponseWriter, request *http.Request) {
+		honestCount.Add(1)
+		http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
+	})
+	member := startWithCache(t, content, honest.Client(), faulty.Listener.Addr().String(), honest.Listener.Addr().String())
+	_, err := readDelta(t, member, manifest, len(content))
+	require.ErrorContains(t, err, faulty.Listener.Addr().String())
+
+	member.ForgetSlowServers()
+	actual, err := readDelta(t, member, manifest, len(content))
+	require.NoError(t, err)
+	require.Equal(t, content, actual)
+	require.EqualValues(t, 1, honestCount.Load(), "only a coordinator is certain to complete the same blob")
+
+	manifest.Delta = protocol.BlobReference{Digest: digest.ComputeSHA256(content[:1000]), Size: 1000}
+	_, err = readDelta(t, member, manifest, 1000)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, faultyCount.Load())
 }

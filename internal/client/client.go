@@ -17,8 +17,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/wait"
 )
@@ -71,10 +73,12 @@ type Client struct {
 	// viewAddresses is the set of replicas that have answered with a view since the last failure.
 	viewAddresses sync.Map
 	cache, stores serverSelection
-	speeds        *speedMonitor
-	silence       *silenceEstimate
-	searches      singleflight.Group
-	departures    wait.Departures
+	// wrongBlobs are the newest blobs whose download has had a wrong digest.
+	wrongBlobs *lru.Cache[digest.Digest, struct{}]
+	speeds     *speedMonitor
+	silence    *silenceEstimate
+	searches   singleflight.Group
+	departures wait.Departures
 	// excerptView is the last view that had an excerpt.
 	excerptView atomic.Pointer[protocol.View]
 	// requiredLink is the value of protocol.ParameterRequiredLink.
@@ -98,6 +102,7 @@ type Client struct {
 func NewClient(config Config) *Client {
 	client := &Client{config: config, keys: &keyChainHolder{chain: config.Keys}, speeds: newSpeedMonitor(), silence: new(silenceEstimate), direction: 2*rand.IntN(2) - 1}
 	client.cache.retryDelay = cacheRetryDelay
+	client.wrongBlobs, _ = lru.New[digest.Digest, struct{}](wrongBlobLimit) // Only a size below 1 fails.
 	client.SetCoordinators(config.Coordinators)
 	return client
 }

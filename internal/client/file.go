@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"io"
 	"os"
@@ -42,7 +41,7 @@ func (c *Client) downloadFile(ctx context.Context, message request, expected pro
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	reader := &download{ctx: ctx, client: c, message: message, expected: expected, hash: sha256.New(), caches: c.cache.listAddresses()}
+	reader := c.newDownload(ctx, message, expected)
 	defer reader.Close()
 	if reader.message.offset, err = io.Copy(reader.hash, file); err != nil || digest.Digest(reader.hash.Sum(nil)) == expected.Digest {
 		return err

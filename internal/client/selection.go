@@ -17,6 +17,8 @@ const (
 	firstProbeTimeout = 1500 * time.Millisecond
 	// The interval between the probes of a server doubles with each failure since its last complete transfer.
 	minimumProbeInterval, maximumProbeInterval = 2 * time.Second, 10 * time.Minute
+	// suspensionPeriod is how long a cache that has probably sent wrong bytes is not used.
+	suspensionPeriod = time.Hour
 )
 
 // serverSelection holds the caches or the stores of the latest view. A transfer uses one only after a probe in the
@@ -35,6 +37,7 @@ type serverState struct {
 	isUsable      bool
 	probeTime     time.Time
 	probeInterval time.Duration
+	suspensionEnd time.Time
 	// firstProbe ends with the first probe, or after firstProbeTimeout.
 	firstProbe    context.Context
 	endFirstProbe context.CancelFunc
@@ -116,7 +119,13 @@ func (s *serverSelection) waitForProbe(address string) bool {
 	<-state.firstProbe.Done()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return state.isUsable
+	return state.isUsable && time.Now().After(state.suspensionEnd)
+}
+
+func (s *serverSelection) suspendServer(address string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.states[address].suspensionEnd = time.Now().Add(suspensionPeriod)
 }
 
 func (s *serverSelection) recordTransfer(address string, isComplete bool) {
