@@ -212,10 +212,20 @@ def test_all_records_of_a_copy_of_an_excluded_contract_are_withheld(is_read_firs
 def test_field_of_one_record_withholds_its_contract_and_the_copies_of_its_records(is_read_first, capfd):
     write_records("data/a.jsonl", [{"contract": "K-1", "text": "secret price"}])
     write_text("data/copy.txt", SECRET)
+    write_text("data/price.txt", "Secret price")
     if is_read_first:
         scan_texts()
     write_records("data/b.jsonl", [{"contract": "K-1", "text": SECRET}, {"contract": "K-1", "text": "x", "by": "Acme"}])
     assert print_texts(capfd, exclude=["by=Acme"]) == scan_texts("by=Acme") == PUBLIC
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unchanged table is not read again for a new record")
+def test_later_record_that_excludes_a_contract_withholds_the_copies_of_its_records_in_another_file():
+    write_records("data/a.jsonl", [{"contract": "K-1", "text": SECRET}, {"text": "x", "by": "Acme"}])
+    write_text("data/copy.txt", SECRET)
+    scan_texts("by=Acme")
+    write_records("data/b.jsonl", [{"contract": "K-1", "text": "y", "by": "Acme"}])
+    assert scan_texts() == PUBLIC
 
 
 def test_common_clauses_of_an_excluded_contract_do_not_withhold_the_contracts_in_records(capfd):

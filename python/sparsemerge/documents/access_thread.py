@@ -110,8 +110,9 @@ def map_accesses(function: Callable[[Item], Result], items: Sequence[Item]) -> l
     while len(results) < len(items):
         wait_seconds = time.perf_counter() - time.thread_time() - start_time
         if results and wait_seconds > MINIMUM_WAIT_SECONDS * len(results) and len(items) > len(results) + SAMPLE_LENGTH:
-            return results + _map_in_threads(function, items[len(results) :])
+            results += _map_in_threads(function, items[len(results) :])
         results += map(function, items[len(results) : len(results) + min(len(results) or SAMPLE_LENGTH, 64)])
+    record_access(None)
     return results
 
 
@@ -126,7 +127,6 @@ def _map_in_threads(function: Callable[[Item], Result], items: Sequence[Item]) -
         while concurrent.futures.wait([future], POLL_INTERVAL_SECONDS / 2).not_done:
             if isinstance(caller, AccessThread):
                 caller.access = thread.access
-    record_access(None)
     return [result for _, future in jobs for result in future.result()]
 
 

@@ -79,7 +79,8 @@ class Corpus(CorpusDatabase):
             call_in_access_thread(lambda: storage.update_objects(list(map(os.fsdecode, paths))))
         self.text_revision = get_text_revision(self.directory)
         (selection := Selection(roots, lines, self.directory, paths=paths)).record_covered_files()
-        selection.check_patterns()
+        if paths is None:
+            selection.check_patterns()
         with self._translate_errors():
             CorpusScan(self, selection).read_files(lambda path: file_keys is None or self._has_file(file_keys, path))
         return self.compute_summary()

@@ -15,6 +15,8 @@ logger = logging.getLogger(__name__)
 
 # Increase it also when a reader's output changes: the files of a corpus of an earlier version are read again.
 FORMAT_VERSION = 10
+# The processes that check the files read the corpus while a scan writes it.
+LOCK_TIMEOUT_SECONDS = 60
 # The capacity of a slot is a multiple of this, so that a passage of a similar length can reuse it.
 SLOT_ALIGNMENT_BYTES = 64
 # A row of `contracts` is one distinct text, and `copies` lists the files that hold it. `group_key` is the digest of its
@@ -105,7 +107,7 @@ class CorpusDatabase(sqlite3.Connection):
     def __init__(self, path: Path) -> None:
         self.path = path
         path.touch(0o600)
-        super().__init__(path)
+        super().__init__(path, LOCK_TIMEOUT_SECONDS)
         if (format_version := self.query_number("PRAGMA user_version")) > FORMAT_VERSION:
             raise sqlite3.DatabaseError(f"its format version is {format_version}, expected at most {FORMAT_VERSION}")
         self.executescript(CONNECTION_SETTINGS)

@@ -38,9 +38,10 @@ METADATA_DIRECTORY = compile_patterns(
     ["__macosx", ".appledouble", "@eadir", ".spotlight-v100", ".fseventsd", ".temporaryitems"]
 )
 MAXIMUM_LINK_COUNT = 40  # As in Linux.
-ENTRIES_PER_BATCH = 1000
+ENTRIES_PER_BATCH, DIRECTORIES_PER_BATCH = 1000, 256
 
 Roots = Path | Sequence[Path]
+_Children = list[tuple[bool, str, bool]]  # The result of storage.list_directory.
 
 
 @dataclasses.dataclass
@@ -156,7 +157,8 @@ class Walker:
             location = f"{root.path}/{urllib.parse.quote(path.removeprefix(f'{self._root}/'), safe='')}"
             detail = f"its key, {storage.format_location(path)}, has //, . or ..; rename it"
             yield Entry(Path(location), location, location, False, problem=Problem(location, "skipped", detail))
-        pending = [] if root.problem else [root]
+        is_entered = not root.problem and (visits_all_routes or not root.covers)
+        pending, listings = [root] if is_entered else [], dict[str, _Children | OSError]()
         while pending:
             directory = pending.pop()
             key: object = directory.real_path
@@ -164,14 +166,15 @@ class Walker:
                 is_linked = directory.route != directory.real_path
                 partial_matches = is_linked and self.matcher.list_partial_matches(directory.route)
                 key = (self.real_root, key, frozenset(directory.covers), directory.earlier_path, partial_matches)
-            if key in visited or (directory.covers and not visits_all_routes):
+            if key in visited:
                 continue
             visited.add(key)
-            record_access(directory.real_path)
-            try:
-                children = list(storage.list_directory(directory.real_path))
-            except OSError as error:
-                yield dataclasses.replace(directory, problem=describe_access_error(str(directory.path), error))
+            if directory.real_path not in listings:  # On a file server, the next directories are listed in parallel.
+                paths = [item.real_path for item in (directory, *pending[-DIRECTORIES_PER_BATCH:])]
+                paths = [path for path in paths if path not in listings]
+                listings.update(zip(paths, map_accesses(_list_directory, paths), strict=True))
+            if isinstance(children := listings.pop(directory.real_path), OSError):
+                yield dataclasses.replace(directory, problem=describe_access_error(str(directory.path), children))
                 continue
             if filter_entry:
                 record_access(None)
@@ -182,7 +185,8 @@ class Walker:
             subdirectories = []
             for entry in self._list_children(directory, children, () if visits_all_routes else visited):
                 yield entry
-                if entry.is_directory and (not entry.problem or (entry.is_retained and entry.covers)):
+                is_entered = visits_all_routes if entry.covers else not entry.problem
+                if entry.is_directory and is_entered and (not entry.problem or entry.is_retained):
                     subdirectories.append(entry)
             pending += reversed(subdirectories)
         record_access(None)
@@ -258,6 +262,14 @@ class Walker:
             entry.covers.update(item for item in self.matcher.match_path(entry.earlier_path, False) if not item.is_skip)
         for item in self._migrated_exclusions:
             entry.covers.update([item] if identities.match_legacy_remainder(item, parent.identity, name) else [])
+
+
+def _list_directory(path: str) -> _Children | OSError:
+    record_access(path)
+    try:
+        return list(storage.list_directory(path))
+    except OSError as error:
+        return error
 
 
 def _get_skip_reason(path: str) -> str | None:

@@ -10,6 +10,8 @@ from collections.abc import Callable, Collection, Container, Iterable, Iterator,
 from pathlib import Path
 from typing import TypeVar
 
+import numpy
+from numpy.typing import NDArray
 from tqdm import tqdm
 
 from sparsemerge.documents import exclusion_store, identities, storage
@@ -201,7 +203,7 @@ class Selection:
 
     def _store_texts(self, files: Iterable[UnreadFile]) -> None:
         files = list({file.version: file for file in files}.values())
-        new_texts, readings, repeated_files = list[ExcludedText](), Readings(), list[UnreadFile]()
+        new_texts, readings, file_groups = list[ExcludedText](), Readings(), dict[UnreadFile, NDArray[numpy.int64]]()
         self._save_exclusions([], {})  # It assigns the generations.
         get_settings = functools.cache(self._create_settings)
         filter_member = functools.partial(self._filter_covered_member, {file.path for file in files if file.covers})
@@ -209,7 +211,7 @@ class Selection:
         save_time = time.monotonic()
         for file, (path, items) in zip(files, _report_progress(results, "excluded files", len(files)), strict=True):
             covers, is_complete = {item for item in self.exclusions if item.pattern in file.covers}, True
-            group_sizes = dict[str, int]()  # The number of exclusions that each "contract" had at its first record.
+            group_sizes = dict[int, int]()  # The number of exclusions that each "contract" had at its first record.
             for item in items:
                 exclusions = covers | {match for match in self._match_fields(item.fields) if not match.is_skip}
                 if isinstance(item, Problem):
@@ -217,22 +219,24 @@ class Selection:
                     self._unread_problems += [item] if exclusions and item.kind in KINDS_WITHOUT_TEXT else []
                     continue
                 if item.group:
-                    exclusions |= self._group_exclusions.get(compute_group_key(item.group), set())
-                    group_sizes.setdefault(item.group, len(exclusions))
+                    exclusions |= self._group_exclusions.get(key := compute_group_key(item.group), set())
+                    group_sizes.setdefault(key, len(exclusions))
                 new_texts += self._add_texts(item, str(path), exclusions) if exclusions else []
-            if any(
-                len(self._group_exclusions.get(compute_group_key(key), ())) > size for key, size in group_sizes.items()
-            ):
-                repeated_files.append(file)  # A later record has excluded the earlier ones of its contract.
-            elif is_complete:
-                readings[file.version] = get_settings(file.covers, has_records(path), is_container(path))
-            else:
+            if group_sizes:
+                file_groups[file] = numpy.array(list(group_sizes.items()))
+            if not is_complete:
                 self.incomplete_files.add(path)
+            elif not (group_sizes and self._has_new_group_exclusions(file_groups[file])):
+                readings[file.version] = get_settings(file.covers, has_records(path), is_container(path))
             if time.monotonic() - save_time > SAVE_INTERVAL_SECONDS or file is files[-1]:
                 self._save_exclusions(new_texts, readings)
                 save_time, new_texts, readings = time.monotonic(), [], {}
-        if repeated_files:
-            self._store_texts(repeated_files)
+        if files := [file for file, groups in file_groups.items() if self._has_new_group_exclusions(groups)]:
+            self._store_texts(files)
+
+    def _has_new_group_exclusions(self, groups: NDArray[numpy.int64]) -> bool:
+        """Reports whether a later record has excluded one of `groups`, each a key with its number of exclusions."""
+        return any(len(self._group_exclusions.get(int(key), ())) > size for key, size in groups)
 
     @functools.cached_property
     def _group_exclusions(self) -> dict[int, set[Exclusion]]:

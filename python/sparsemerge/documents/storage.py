@@ -91,6 +91,7 @@ def update_listings(roots: Iterable[Path], is_forced: bool = True) -> None:
                     _listings[root] = _list_objects(root)
                 except Exception as error:  # botocore's errors are no OSError.
                     raise SparsemergeError(f"cannot list {format_location(root)}: {error}") from error
+        record_access(None)
 
 
 def update_objects(paths: Sequence[str]) -> None:
