@@ -109,11 +109,12 @@ func (t *contactTracker) getPeerState(query url.Values) peerState {
 		if key.experiment != experiment {
 			continue
 		}
-		if key.readiness.IsReady() {
+		switch {
+		case key.readiness.IsReady():
 			state.Ready, state.LeadTimes = append(state.Ready, key.member), append(state.LeadTimes, entry.report.leadTime)
-		} else if key.readiness == protocol.ReadinessPreparing {
+		case key.readiness == protocol.ReadinessPreparing:
 			state.Preparing = append(state.Preparing, key.member)
-		} else {
+		default:
 			state.Idle = append(state.Idle, key.member)
 		}
 		if hasNotes && entry.report.memberNote != (memberNote{}) {
