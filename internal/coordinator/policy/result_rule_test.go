@@ -41,7 +41,7 @@ type ruleHistory struct {
 	allWeights []ruleWeights
 	// delayed are commands that a former leader has planned.
 	delayed []*round.RecordSelection
-	// confirmed has the weights that most voters have at some time found no worse than the start.
+	// confirmed has the weights that most voters had, when a selection was planned, found no worse than the start.
 	confirmed map[int]bool
 }
 
@@ -79,7 +79,6 @@ func (h *ruleHistory) sendScore(member *ruleMember, version uint32, isPreview bo
 	if h.state.ApplyCommand(&round.Command{Evaluate: &round.Evaluate{Member: member.id, Evaluation: score}}); !score.IsPreview && !member.isSuspended {
 		member.exactScores[h.weights[version]] = append(member.exactScores[h.weights[version]], score)
 	}
-	h.confirmed[h.weights[version]] = h.confirmed[h.weights[version]] || h.isConfirmed(h.weights[version])
 }
 
 // castVote follows the protocol on a finished run, and asks for the candidates once.
@@ -87,7 +86,7 @@ func (h *ruleHistory) castVote(member *ruleMember) {
 	h.sendScore(member, h.run.GetVersion(), false)
 	for range 4 {
 		if policy.IsNominationClosing(h.run) {
-			h.applySelection(policy.PlanSelection(h.run))
+			h.applySelection(h.planSelection())
 		}
 		if version, isMissing := h.run.FindCandidate(member.id); isMissing {
 			h.sendScore(member, version, false)
@@ -95,12 +94,21 @@ func (h *ruleHistory) castVote(member *ruleMember) {
 	}
 }
 
-func (h *ruleHistory) applySelection(command *round.RecordSelection) {
+// planSelection also records the weights that the leader may confirm now.
+func (h *ruleHistory) planSelection() *round.RecordSelection {
 	for weights := range h.allWeights {
 		h.confirmed[weights] = h.confirmed[weights] || h.isConfirmed(weights)
 	}
+	return policy.PlanSelection(h.run)
+}
+
+func (h *ruleHistory) applySelection(command *round.RecordSelection) {
+	nominee, wasClosed := h.weights[h.run.Evaluation.GetSelection().BestVersion], h.run.Evaluation.FinalVote.IsNominationClosed && !h.run.HasResult()
 	h.state.ApplyCommand(&round.Command{RecordSelection: command})
 	result := h.run.GetResult()
+	if wasClosed && h.run.HasResult() && h.isAcceptable(nominee) {
+		require.LessOrEqual(h.t, h.allWeights[h.weights[result.Version]].change, h.allWeights[nominee].change, "seed %d", h.seed)
+	}
 	require.True(h.t, h.confirmed[h.weights[result.Version]], "seed %d: result %+v", h.seed, result)
 	_, err := h.run.PlanDownload(result.Version, nil)
 	require.NoError(h.t, err, "seed %d", h.seed)
@@ -164,7 +172,7 @@ func (h *ruleHistory) applyRandomEvent() {
 			}
 		}
 	case event < 31:
-		h.applySelection(policy.PlanSelection(h.run))
+		h.applySelection(h.planSelection())
 	case event == 31:
 		member.baseLoss, member.exactScores = member.baseLoss+1, map[int][]protocol.Evaluation{}
 		h.sendScore(member, lastVersion, true)
@@ -175,7 +183,7 @@ func (h *ruleHistory) applyRandomEvent() {
 	case event == 34:
 		h.state.ApplyCommand(&round.Command{Withdraw: &round.Withdraw{Member: member.id, IsDecline: true, IsAway: true, IsRejoin: h.random.IntN(2) == 0}})
 	case event == 35:
-		h.delayed = append(h.delayed, policy.PlanSelection(h.run))
+		h.delayed = append(h.delayed, h.planSelection())
 	case event == 36 && len(h.delayed) > 0:
 		h.applySelection(h.delayed[h.random.IntN(len(h.delayed))])
 	case event == 37 && h.random.IntN(4) == 0:
@@ -183,7 +191,7 @@ func (h *ruleHistory) applyRandomEvent() {
 		require.NoError(h.t, err)
 		h.state, h.run = state, state.GetCurrentRun("")
 	case event == 38:
-		command := policy.PlanSelection(h.run)
+		command := h.planSelection()
 		command.IsUndecided = !command.IsDecided
 		h.applySelection(command)
 	case event == 39 && isFinished:
@@ -211,16 +219,17 @@ func startRuleHistory(t *testing.T, seed uint64) *ruleHistory {
 	return h
 }
 
-// selectExpectedWeights returns the first of the nominees that honest members accept, unless the last weights are as good.
-func (h *ruleHistory) selectExpectedWeights(nominees ...uint32) int {
-	isAcceptable := func(weights int) bool {
-		return h.allWeights[weights].change <= 0 && h.allWeights[weights].degradation <= 1
+func (h *ruleHistory) isAcceptable(weights int) bool {
+	return h.allWeights[weights].change <= 0 && h.allWeights[weights].degradation <= 1
+}
+
+// selectExpectedWeights returns those of bestVersion if honest members accept them, unless the last weights are as good.
+func (h *ruleHistory) selectExpectedWeights(bestVersion uint32) int {
+	best, last := h.weights[bestVersion], h.weights[h.run.GetVersion()]
+	if !h.isAcceptable(best) {
+		best = 0
 	}
-	best, last := 0, h.weights[h.run.GetVersion()]
-	if index := slices.IndexFunc(nominees, func(version uint32) bool { return isAcceptable(h.weights[version]) }); index >= 0 {
-		best = h.weights[nominees[index]]
-	}
-	if isAcceptable(last) && h.allWeights[last].change <= h.allWeights[best].change {
+	if h.isAcceptable(last) && h.allWeights[last].change <= h.allWeights[best].change {
 		return last
 	}
 	return best
@@ -244,10 +253,10 @@ func TestOnlyConfirmedVersionsAreDeliveredAndAnHonestMajorityDecides(t *testing.
 				h.castVote(member)
 			}
 			if h.random.IntN(2) == 0 {
-				h.applySelection(policy.PlanSelection(h.run))
+				h.applySelection(h.planSelection())
 			}
 		}
-		h.applySelection(policy.PlanSelection(h.run))
+		h.applySelection(h.planSelection())
 		require.True(t, h.run.HasResult(), "seed %d", seed)
 		version, selection := h.run.GetResult().Version, h.run.Evaluation.GetSelection()
 		require.Equal(t, h.selectExpectedWeights(selection.BestVersion), h.weights[version], "seed %d", seed)
