@@ -84,7 +84,7 @@ func (s *admissionService) admitUpload(ctx context.Context, call *apiCall, uploa
 		return answer, err
 	}
 	if outcome == protocol.OutcomeStale {
-		s.refusals.addStaleUpdate(call.member)
+		s.refusals.addStaleUpdate(a.run, call.member)
 	}
 	receipt, err := signMessage(s.keys, protocol.Receipt{Run: a.run, Member: call.member, Round: a.header.Round, Update: upload.Digest, Outcome: outcome})
 	return placement.Admission{Receipt: receipt}, err

@@ -18,8 +18,8 @@ type refusalLog struct {
 	log *commandLog
 
 	mutex sync.Mutex
-	// pending is keyed by the member whose update was refused, or by noMember.
-	pending map[uint32]protocol.RefusalCounts
+	// pending is keyed by the run, which may be zero, and by the member whose update was refused, or by noMember.
+	pending map[protocol.RunID]map[uint32]protocol.RefusalCounts
 	// recordTimes has the time for which each member's last delayed record was scheduled.
 	recordTimes map[uint32]time.Time
 }
@@ -31,30 +31,37 @@ const (
 	delayedRecordInterval = time.Second
 )
 
-func (r *refusalLog) addCounts(member uint32, counts protocol.RefusalCounts) {
+func (r *refusalLog) addCounts(run protocol.RunID, member uint32, counts protocol.RefusalCounts) {
+	// Each run costs a command per flush, so the ids that a member makes up share the zero id.
+	if !run.IsZero() && r.log.machine.readRun(run, func(*round.Run) error { return nil }) != nil {
+		run = protocol.RunID{}
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.pending == nil {
-		r.pending = map[uint32]protocol.RefusalCounts{}
+		r.pending = map[protocol.RunID]map[uint32]protocol.RefusalCounts{}
 	}
-	sum := r.pending[member]
+	if r.pending[run] == nil {
+		r.pending[run] = map[uint32]protocol.RefusalCounts{}
+	}
+	sum := r.pending[run][member]
 	sum.AddCounts(counts)
-	r.pending[member] = sum
+	r.pending[run][member] = sum
 }
 
 func (r *refusalLog) addRefusal(code protocol.Code) {
-	r.addRefusedUpdate(noMember, code)
+	r.addRefusedUpdate(protocol.RunID{}, noMember, code)
 }
 
-func (r *refusalLog) addRefusedUpdate(member uint32, code protocol.Code) {
-	r.addCounts(member, protocol.RefusalCounts{Refusals: map[protocol.Code]uint64{code: 1}})
+func (r *refusalLog) addRefusedUpdate(run protocol.RunID, member uint32, code protocol.Code) {
+	r.addCounts(run, member, protocol.RefusalCounts{Refusals: map[protocol.Code]uint64{code: 1}})
 }
 
-func (r *refusalLog) addStaleUpdate(member uint32) {
-	r.addCounts(member, protocol.RefusalCounts{StaleCount: 1})
+func (r *refusalLog) addStaleUpdate(run protocol.RunID, member uint32) {
+	r.addCounts(run, member, protocol.RefusalCounts{StaleCount: 1})
 }
 
-func (r *refusalLog) takeCounts() (counts map[uint32]protocol.RefusalCounts) {
+func (r *refusalLog) takeCounts() (counts map[protocol.RunID]map[uint32]protocol.RefusalCounts) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	counts, r.pending = r.pending, nil
@@ -78,20 +85,24 @@ func (r *refusalLog) flushCounts(ctx context.Context) error {
 	if !r.log.isConnected.Load() {
 		return nil
 	}
-	pending := r.takeCounts()
-	if len(pending) == 0 {
-		return nil
+	var failures []error
+	for run, pending := range r.takeCounts() {
+		failures = append(failures, r.flushRunCounts(ctx, run, pending))
 	}
+	return errors.Join(failures...)
+}
+
+func (r *refusalLog) flushRunCounts(ctx context.Context, run protocol.RunID, pending map[uint32]protocol.RefusalCounts) error {
 	var total protocol.RefusalCounts
 	for _, counts := range pending {
 		total.AddCounts(counts)
 	}
-	command := &round.CountRefusals{Counts: total.Refusals, StaleCount: total.StaleCount, Members: maps.Clone(pending)}
+	command := &round.CountRefusals{Run: run, Counts: total.Refusals, StaleCount: total.StaleCount, Members: maps.Clone(pending)}
 	delete(command.Members, noMember)
 	_, err := r.log.executeCommand(ctx, &round.Command{CountRefusals: command})
 	if err != nil {
 		for member, counts := range pending {
-			r.addCounts(member, counts)
+			r.addCounts(run, member, counts)
 		}
 	}
 	return err
@@ -113,7 +124,7 @@ func (r *refusalLog) logRefusal(ctx context.Context, record round.LogRefusal, ca
 		return cause
 	}
 	if refusal.Code.IsRetryable() {
-		r.addRefusedUpdate(record.Member, refusal.Code)
+		r.addRefusedUpdate(record.Run, record.Member, refusal.Code)
 		return cause
 	}
 	if refusal.Code == protocol.CodeNotFound && r.isRunErasedByRestore(record.Run) {

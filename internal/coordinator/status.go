@@ -16,6 +16,7 @@ import (
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/coordinator/stores"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/monitoring"
 	"sparsemerge/internal/replica"
 	"sparsemerge/internal/store"
@@ -160,7 +161,22 @@ func (s *statusService) handleStatus(call *apiCall) (_ any, err error) {
 		}
 	}
 	markMissingHeartbeats(status.Aggregators, reports)
+	if call.peer.Role != identity.RoleOperator {
+		removeMemberStatistics(status.Members)
+	}
 	return status, nil
+}
+
+// removeMemberStatistics removes the values that derive from a member's data. A refusal's message can quote an update's norm.
+func removeMemberStatistics(members []protocol.MemberStatus) {
+	for index := range members {
+		member := &members[index]
+		member.LossGain, member.TokenCount, member.Refusals = nil, 0, maps.Clone(member.Refusals) // The state shares the map.
+		for code, refusals := range member.Refusals {
+			refusals.LastMessage = ""
+			member.Refusals[code] = refusals
+		}
+	}
 }
 
 // newMetricsHandler serves this replica's view, which needs no quorum.

@@ -1,6 +1,10 @@
 package operator_test
 
 import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -70,4 +74,47 @@ func TestPageLinksTheRunsAndItsRemediesNameTheExperiment(t *testing.T) {
 	require.NoError(t, chromedp.Do(page.Context, chromedp.Navigate(browsertest.EvaluateScript[string](page, `document.querySelector("#runs a").href`))))
 	page.WaitForText("h1", "initial")
 	page.WaitForText("#runs", "trial (experiment, waiting)")
+}
+
+func TestEachRunKeepsItsOwnFiguresAndTheMonitorReadsNoStatistics(t *testing.T) {
+	t.Parallel()
+	c, firms := startTraining(t, 0)
+	production := c.getRun().ID
+	trial := runJSON[protocol.RunStatus](c.shell, "run", "create", "--adapter", "initial", "--experiment", "trial").ID
+	postBody := func(sender *firm, path, body string, expectedStatus int) {
+		response, err := c.newMemberClient(sender).Post("https://"+c.findLeader().Address+path, "application/json", strings.NewReader(body))
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expectedStatus, response.StatusCode)
+	}
+	for index, run := range []protocol.RunID{production, production, trial} {
+		postBody(firms[index/2], protocol.RouteSubmitUpdate.FormatPath(run), "truncated", http.StatusBadRequest)
+	}
+	evaluation, err := json.Marshal(protocol.Evaluation{Version: 1, BaseLoss: 3, Loss: 2.5, TokenCount: 700})
+	require.NoError(t, err)
+	postBody(firms[0], protocol.RouteEvaluation.FormatPath(production), string(evaluation), http.StatusOK)
+
+	require.NoError(t, os.CopyFS(c.getPath("copy"), os.DirFS(c.getPath("cluster", "monitor"))))
+	monitored := runJSON[health.Report](c.shell, "status", "--cluster", "copy").Members[0]
+	require.Nil(t, monitored.LossGain)
+	require.Zero(t, monitored.TokenCount)
+	require.Empty(t, monitored.Refusals[protocol.CodeMalformed].LastMessage)
+
+	checkFigures := func() {
+		for run, expected := range map[protocol.RunID][]uint64{production: {2, 2, 0}, trial: {1, 0, 1}} {
+			report := runJSON[health.Report](c.shell, "status", "--run", run.String())
+			require.Equal(t, expected, []uint64{report.RunRefusals.Refusals[protocol.CodeMalformed], report.Members[0].CountRefusals(), report.Members[1].CountRefusals()})
+			if first := report.Members[0]; run == production {
+				require.Equal(t, []any{new(0.5), uint64(700), 1}, []any{first.LossGain, first.TokenCount, first.SavedCount})
+				require.NotEmpty(t, first.Refusals[protocol.CodeMalformed].LastMessage)
+			}
+		}
+	}
+	checkFigures()
+	c.runCommand("member", "suspend", "first")
+	checkFigures()
+	c.runCommand("member", "reinstate", "first")
+	c.runCommand("run", "continue", "--last")
+	checkFigures()
+	browsertest.OpenPage(t, c.startDashboard("--run", "trial")).WaitForText("#refusals", "1, besides 0 stale updates")
 }

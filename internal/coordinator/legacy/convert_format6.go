@@ -20,6 +20,7 @@ func convertFormat6(state *format6.State) (*round.State, error) {
 		return nil, err
 	}
 	convertRoundTerms(state, converted)
+	convertActivity(state, converted)
 	for index, run := range converted.Runs {
 		convertSelection(converted, run, state.Runs[index].Evaluation.BestVersion)
 	}

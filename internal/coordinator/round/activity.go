@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -10,11 +11,41 @@ import (
 // recentRoundLimit is the length of protocol.MemberActivity.RecentRounds.
 const recentRoundLimit = 100
 
-// Activity is the history of refusals, in any run, since the production run was created. No decision depends on it.
+// Activity is the history of one run's refusals and stale updates. No decision depends on it.
 type Activity struct {
-	// EarlierRefusals are the totals of the audit log at that time.
-	EarlierRefusals protocol.RefusalCounts             `json:"earlier_refusals,omitzero"`
-	Members         map[uint32]protocol.MemberActivity `json:"members,omitempty"`
+	Counts  protocol.RefusalCounts             `json:"counts,omitzero"`
+	Members map[uint32]protocol.MemberActivity `json:"members,omitempty"`
+}
+
+// Contribution is what a replaced run keeps of a member's participation.
+type Contribution struct {
+	SavedCount          int      `json:"saved_count,omitzero"`
+	EligibleCount       int      `json:"eligible_count,omitzero"`
+	LastSavedRound      uint32   `json:"last_saved_round,omitzero"`
+	LongestMissedStreak int      `json:"longest_missed_streak,omitzero"`
+	TokenCount          uint64   `json:"token_count,omitzero"`
+	LossGain            *float64 `json:"loss_gain,omitempty"`
+}
+
+func (r *Run) getContribution(member uint32) Contribution {
+	if r.IsArchived {
+		return r.Contributions[member]
+	}
+	participant := r.Participants[member]
+	return Contribution{
+		SavedCount: participant.SavedCount, EligibleCount: participant.EligibleCount, LastSavedRound: participant.LastSavedRound,
+		LongestMissedStreak: participant.LongestMissedStreak, TokenCount: participant.TokenCount, LossGain: cmp.Or(r.getLossGain(member), participant.LossGain),
+	}
+}
+
+// recordContributions precedes archiveRun, which deletes the participants and their reports.
+func (r *Run) recordContributions(members []*Member) {
+	r.Contributions = map[uint32]Contribution{}
+	for _, member := range members {
+		if contribution := r.getContribution(member.ID); contribution != (Contribution{}) {
+			r.Contributions[member.ID] = contribution
+		}
+	}
 }
 
 // observePublication records the published round.
@@ -39,18 +70,30 @@ func (s *State) observePublication(run *Run, round *Round) {
 	}
 }
 
-func (s *State) updateActivity(member uint32, update func(*protocol.MemberActivity)) {
-	if s.Audit.Activity.Members == nil {
-		s.Audit.Activity.Members = map[uint32]protocol.MemberActivity{}
+// findActivity returns that of run id. The production run also takes the refusals that belong to no run.
+func (s *State) findActivity(id protocol.RunID) *Activity {
+	run, err := s.FindRun(id)
+	if err != nil {
+		run = s.GetCurrentRun("")
 	}
-	activity := s.Audit.Activity.Members[member]
+	if run == nil {
+		return &s.Audit.Activity
+	}
+	return &run.Activity
+}
+
+func (a *Activity) updateMember(member uint32, update func(*protocol.MemberActivity)) {
+	if a.Members == nil {
+		a.Members = map[uint32]protocol.MemberActivity{}
+	}
+	activity := a.Members[member]
 	update(&activity)
-	s.Audit.Activity.Members[member] = activity
+	a.Members[member] = activity
 }
 
 // updateRefusals replaces the member's map of refusals, so that a status may share the previous one.
-func (s *State) updateRefusals(member uint32, code protocol.Code, update func(*protocol.MemberRefusals)) {
-	s.updateActivity(member, func(activity *protocol.MemberActivity) {
+func (a *Activity) updateRefusals(member uint32, code protocol.Code, update func(*protocol.MemberRefusals)) {
+	a.updateMember(member, func(activity *protocol.MemberActivity) {
 		refusals := activity.Refusals[code]
 		update(&refusals)
 		updated := map[protocol.Code]protocol.MemberRefusals{}
@@ -60,31 +103,24 @@ func (s *State) updateRefusals(member uint32, code protocol.Code, update func(*p
 	})
 }
 
-func (s *State) observeLoggedRefusal(record *LogRefusal, now time.Time) {
-	s.updateRefusals(record.Member, record.Refusal.Code, func(refusals *protocol.MemberRefusals) {
+func (a *Activity) observeLoggedRefusal(record *LogRefusal, now time.Time) {
+	a.Counts.AddCounts(protocol.RefusalCounts{Refusals: map[protocol.Code]uint64{record.Refusal.Code: 1}})
+	a.updateRefusals(record.Member, record.Refusal.Code, func(refusals *protocol.MemberRefusals) {
 		*refusals = protocol.MemberRefusals{Count: refusals.Count + 1, LastRound: record.Round, LastTime: now, LastMessage: TruncateDetail(record.Refusal.Message)}
 	})
 }
 
-func (s *State) observeCountedRefusals(member uint32, counts protocol.RefusalCounts) {
-	s.updateActivity(member, func(activity *protocol.MemberActivity) { activity.StaleCount += counts.StaleCount })
-	for code, count := range counts.Refusals {
-		s.updateRefusals(member, code, func(refusals *protocol.MemberRefusals) { refusals.Count += count })
+func (a *Activity) observeCountedRefusals(command *CountRefusals) {
+	a.Counts.AddCounts(protocol.RefusalCounts{Refusals: command.Counts, StaleCount: command.StaleCount})
+	for member, counts := range command.Members {
+		a.updateMember(member, func(activity *protocol.MemberActivity) { activity.StaleCount += counts.StaleCount })
+		for code, count := range counts.Refusals {
+			a.updateRefusals(member, code, func(refusals *protocol.MemberRefusals) { refusals.Count += count })
+		}
 	}
 }
 
 // GetTotals returns the counts since the cluster was created.
 func (a *AuditLog) GetTotals() protocol.RefusalCounts {
 	return protocol.RefusalCounts{Refusals: maps.Clone(a.RefusalCounts), StaleCount: a.StaleCount}
-}
-
-func (a *AuditLog) getRunRefusals() protocol.RefusalCounts {
-	counts, earlier := a.GetTotals(), a.Activity.EarlierRefusals
-	counts.StaleCount -= earlier.StaleCount
-	for code, count := range earlier.Refusals {
-		if counts.Refusals[code] -= count; counts.Refusals[code] == 0 {
-			delete(counts.Refusals, code)
-		}
-	}
-	return counts
 }

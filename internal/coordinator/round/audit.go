@@ -29,6 +29,7 @@ type AuditLog struct {
 	UnloggedCounts map[protocol.Code]uint64 `json:"unlogged_counts"`
 	StaleCount     uint64                   `json:"stale_count"`
 
+	// Activity has the refusals that belong to no run, until the first production run is created.
 	Activity Activity `json:"activity,omitzero"`
 }
 
@@ -90,13 +91,15 @@ func (c *LogRefusal) computeDecision(s *State, command *Command) (decision, erro
 	return newEffect(func(log auditor) {
 		member.Logged.Refusals++
 		s.Audit.RefusalCounts[c.Refusal.Code]++
-		s.observeLoggedRefusal(c, command.Time)
+		s.findActivity(c.Run).observeLoggedRefusal(c, command.Time)
 		log(protocol.AuditRecord{Event: protocol.EventRefused, Run: c.Run, Round: c.Round, Member: c.Member, Code: c.Refusal.Code, Detail: c.Refusal.Message})
 	}), nil
 }
 
 // CountRefusals adds the refusals and stale updates that one replica has counted without a record.
 type CountRefusals struct {
+	// Run is zero for requests that belong to no run.
+	Run        protocol.RunID           `json:"run,omitzero"`
 	Counts     map[protocol.Code]uint64 `json:"counts,omitempty"`
 	StaleCount uint64                   `json:"stale_count,omitempty"`
 	// Members holds the part of the counts that belongs to members' updates.
@@ -110,8 +113,8 @@ func (c *CountRefusals) computeDecision(s *State, _ *Command) (decision, error) 
 			s.Audit.UnloggedCounts[code] += count
 		}
 		s.Audit.StaleCount += c.StaleCount
+		s.findActivity(c.Run).observeCountedRefusals(c)
 		for _, member := range slices.Sorted(maps.Keys(c.Members)) {
-			s.observeCountedRefusals(member, c.Members[member])
 			s.Audit.AttributeRefusals(member, &s.GetMember(member).Logged, c.Members[member].Refusals, log)
 		}
 	}), nil

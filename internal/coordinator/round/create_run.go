@@ -69,7 +69,7 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 			s.replaceRun(previous, log)
 		}
 		if !c.Request.IsExperiment {
-			s.Audit.Activity = Activity{EarlierRefusals: s.Audit.GetTotals()}
+			s.Audit.Activity = Activity{}
 		}
 		run := &Run{
 			ID: c.Request.Run, Name: c.Request.Name, Experiment: c.Request.GetExperiment(), Members: members, Settings: c.Request.Settings,

@@ -101,6 +101,7 @@ func (r *Run) archiveRun() {
 // replaceRun archives run. If more than replacedRunLimit runs of its kind then have weights, the one that was replaced first
 // loses them. Only one does, because earlier releases kept the weights of all.
 func (s *State) replaceRun(run *Run, log auditor) {
+	run.recordContributions(s.Members)
 	run.archiveRun()
 	run.ReplacementIndex = len(s.Runs)
 	replaced := slices.DeleteFunc(slices.Clone(s.Runs), func(other *Run) bool {
@@ -112,6 +113,7 @@ func (s *State) replaceRun(run *Run, log auditor) {
 	oldest := slices.MinFunc(replaced, func(left, right *Run) int { return left.ReplacementIndex - right.ReplacementIndex })
 	clear(oldest.Retained.Checkpoints)
 	clear(oldest.Retained.Deltas)
+	oldest.Contributions, oldest.Activity.Members = nil, nil
 	oldest.Retained.CompressedEnd, oldest.CoordinateMap, oldest.CoordinateMapSize = CompressedCheckpoint{}, digest.Digest{}, 0
 	log(protocol.AuditRecord{Event: protocol.EventRunControlled, Run: oldest.ID, Detail: "delete weights"})
 }

@@ -51,6 +51,9 @@ type Run struct {
 	Screening    Screening              `json:"screening"`
 	Evaluation   Evaluation             `json:"evaluation"`
 	TaskRecords  map[uint32]TaskRecord  `json:"task_records,omitempty"`
+	Activity     Activity               `json:"activity,omitzero"`
+	// Contributions take the place of Participants in a replaced run, for as long as that keeps its weights.
+	Contributions map[uint32]Contribution `json:"contributions,omitempty"`
 
 	// TrainedTime is the total time of the trained rounds, and RecentRoundTimes has the times of the last ones.
 	TrainedTime      time.Duration   `json:"trained_time,omitzero"`
@@ -75,6 +78,8 @@ type Participant struct {
 	RecentRounds string `json:"recent_rounds,omitzero"`
 	// TokenCount is the highest protocol.Evaluation.TokenCount that was stored.
 	TokenCount uint64 `json:"token_count,omitzero"`
+	// LossGain is that of the member's last report that a change of its state has deleted.
+	LossGain *float64 `json:"loss_gain,omitempty"`
 	// LastTurnRound is the last round in which the member had priority and did not use it.
 	LastTurnRound uint32 `json:"last_reserved_round,omitzero"`
 	// TimeoutCount counts the rounds since the member's last saved update in which it had priority, and was too late.

@@ -13,8 +13,13 @@ import (
 func (s *State) GetStatus(selected *Run, getElapsed func(*Run) time.Duration) protocol.Status {
 	status := protocol.Status{
 		Runs: []protocol.RunStatus{}, OtherRuns: []protocol.RunStatus{}, Members: []protocol.MemberStatus{},
-		RefusalCounts: s.Audit.GetTotals(), RunRefusals: s.Audit.getRunRefusals(), IsKeyRotationDue: s.IsKeyRotationDue,
+		RefusalCounts: s.Audit.GetTotals(), IsKeyRotationDue: s.IsKeyRotationDue,
 	}
+	activity := &s.Audit.Activity
+	if selected != nil {
+		activity = &selected.Activity
+	}
+	status.RunRefusals.AddCounts(activity.Counts)
 	selectedIndex := slices.Index(s.Runs, selected)
 	for index, run := range s.Runs {
 		if runStatus := s.getRunStatus(run, getElapsed(run)); index <= selectedIndex && run.Experiment == selected.Experiment {
@@ -27,7 +32,7 @@ func (s *State) GetStatus(selected *Run, getElapsed func(*Run) time.Duration) pr
 	for _, member := range s.Members {
 		memberStatus := protocol.MemberStatus{
 			ID: member.ID, Name: member.Name, State: member.State, StateReason: member.StateReason, EnrolsSuspended: member.EnrolsSuspended,
-			PublicKey: member.PublicKey, ContractCount: member.ContractCount, HasConnected: member.HasConnected, MemberActivity: s.Audit.Activity.Members[member.ID],
+			PublicKey: member.PublicKey, ContractCount: member.ContractCount, HasConnected: member.HasConnected, MemberActivity: activity.Members[member.ID],
 		}
 		if member.State == protocol.MemberInvited {
 			memberStatus.InvitationExpiry = member.InvitationExpiry
@@ -41,13 +46,13 @@ func (s *State) GetStatus(selected *Run, getElapsed func(*Run) time.Duration) pr
 }
 
 func (r *Run) addParticipation(status *protocol.MemberStatus) {
-	participant := r.Participants[status.ID]
-	status.IsOutsideRun, status.RecentRounds, status.TokenCount = !r.IncludesMember(status.ID), participant.RecentRounds, participant.TokenCount
-	status.SavedCount, status.EligibleCount, status.LastSavedRound = participant.SavedCount, participant.EligibleCount, participant.LastSavedRound
-	status.LongestMissedStreak, status.StateLossCount = participant.LongestMissedStreak, participant.StateLossCount
+	participant, contribution := r.Participants[status.ID], r.getContribution(status.ID)
+	status.IsOutsideRun, status.RecentRounds, status.TokenCount = !r.IncludesMember(status.ID), participant.RecentRounds, contribution.TokenCount
+	status.SavedCount, status.EligibleCount, status.LastSavedRound = contribution.SavedCount, contribution.EligibleCount, contribution.LastSavedRound
+	status.LongestMissedStreak, status.StateLossCount = contribution.LongestMissedStreak, participant.StateLossCount
 	status.Withdrawn, status.Away, status.WithdrawalReason = participant.IsWithdrawn, participant.IsAway, participant.WithdrawalReason
 	status.Declining, status.IsJoining = participant.IsDeclining, participant.IsJoining
-	status.LossGain, status.WeightLimited = r.getLossGain(status.ID), r.Screening.State.IsWeightLimited(status.ID)
+	status.LossGain, status.WeightLimited = contribution.LossGain, r.Screening.State.IsWeightLimited(status.ID)
 	if participant.LastSavedRound > r.GetVersion() {
 		status.EligibleCount++ // SavedCount already includes the unpublished round.
 	}

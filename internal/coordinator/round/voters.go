@@ -40,6 +40,9 @@ func (s *State) applyMemberStatesToVoters() {
 		e := &run.Evaluation
 		for _, member := range s.Members {
 			if _, hasReport := e.Reports[member.ID]; hasReport && member.State != protocol.MemberActive {
+				if gain := run.getLossGain(member.ID); gain != nil {
+					run.changeParticipant(member.ID, func(participant *Participant) { participant.LossGain = gain })
+				}
 				delete(e.Reports, member.ID)
 				e.Revision++
 			}

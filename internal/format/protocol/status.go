@@ -15,7 +15,8 @@ type Status struct {
 	// OtherRuns has all the others, oldest first and without their Losses.
 	OtherRuns []RunStatus    `json:"other_runs"`
 	Members   []MemberStatus `json:"members"`
-	// RefusalCounts cover the life of the cluster, and RunRefusals the time since the production run was created.
+	// RefusalCounts cover the life of the cluster, and RunRefusals the selected run. Those of a production run include
+	// the requests that belong to no run.
 	RefusalCounts
 	RunRefusals RefusalCounts      `json:"run_refusals"`
 	Replicas    []ReplicaStatus    `json:"replicas"`
