@@ -9,11 +9,12 @@ import (
 	"sparsemerge/internal/coordinator/stores"
 	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/replica"
 )
 
 func (c *coordinator) newStoreSupervisor() *stores.Supervisor {
 	return stores.NewSupervisor(stores.Config{
-		ReplicaCount: len(c.Node.Coordinators), ReadState: c.machine.readState, ListNodes: c.listNodes, ListSlowAddresses: c.pool.ListSlowAddresses, Logger: c.Logger,
+		CountReplicas: c.countReplicas, ReadState: c.machine.readState, ListNodes: c.listNodes, ListSlowAddresses: c.pool.ListSlowAddresses, Logger: c.Logger,
 		Exchange: func(ctx context.Context, address, name string, assignment placement.Assignment) (placement.Response, error) {
 			if name == c.Credentials.Name {
 				return placement.Response{Report: c.store.ApplyAssignment(assignment), Name: name, Address: address, Replica: c.Credentials.GetReplica()}, nil
@@ -57,6 +58,11 @@ func (c *coordinator) listNodes() (names, successors map[string]string) {
 		}
 	}
 	return names, successors
+}
+
+// countReplicas follows the log's voters, because a wrong node.toml must not change which copies are a majority.
+func (c *coordinator) countReplicas() int {
+	return len(slices.DeleteFunc(c.node.GetStatus().Voters, func(voter replica.Voter) bool { return voter.Replaces != 0 }))
 }
 
 // countReachedStores returns placement.Report.ReachedStoreCount.

@@ -74,7 +74,7 @@ func (s *schedule) restartStore() {
 
 func (s *schedule) replaceLeader() {
 	s.supervisor = stores.NewSupervisor(stores.Config{
-		ReplicaCount: 1, Logger: s.config.Logger, ReadState: func(visit func(*round.State)) { visit(s.state) },
+		CountReplicas: func() int { return 1 }, Logger: s.config.Logger, ReadState: func(visit func(*round.State)) { visit(s.state) },
 		ListNodes:         func() (_, _ map[string]string) { return map[string]string{scheduleStoreName: ""}, nil },
 		ListSlowAddresses: func() []string { return nil },
 		CommitDirectory:   func(_ context.Context, next placement.Directory) error { s.state.Stores = next; return nil },

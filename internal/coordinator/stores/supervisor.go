@@ -34,8 +34,8 @@ const (
 
 // Config connects a Supervisor to its replica.
 type Config struct {
-	ReplicaCount int
-	ReadState    func(visit func(*round.State))
+	CountReplicas func() int
+	ReadState     func(visit func(*round.State))
 	// ListNodes returns the name of each coordinator and "" for each healthy aggregator, by address, and
 	// placement.Observation.Successors.
 	ListNodes func() (names, successors map[string]string)
@@ -113,7 +113,7 @@ func (s *Supervisor) SuperviseStores(ctx context.Context, isLeader bool) error {
 	nodes, successors := s.config.ListNodes()
 	directory := s.GetDirectory()
 	observation, isComplete := s.observeStores(ctx, directory, listAddresses(directory, nodes))
-	observation.ReplicaCount, observation.Successors = s.config.ReplicaCount, successors
+	observation.ReplicaCount, observation.Successors = s.config.CountReplicas(), successors
 	if !isComplete || !isCutOff(observation) {
 		s.isolationTime = time.Time{}
 	} else if s.isolationTime.IsZero() {

@@ -37,7 +37,7 @@ func runLeader(t *testing.T, test func(*testLeader)) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &testLeader{t: t, state: round.NewState(), delays: map[string]time.Duration{}, reports: map[string]placement.Report{}, payloadCounts: map[string]int{}}
 		l.Supervisor = NewSupervisor(Config{
-			ReplicaCount: 1, ReadState: func(visit func(*round.State)) { visit(l.state) }, Exchange: l.exchange, Logger: slog.New(slog.DiscardHandler),
+			CountReplicas: func() int { return 1 }, ReadState: func(visit func(*round.State)) { visit(l.state) }, Exchange: l.exchange, Logger: slog.New(slog.DiscardHandler),
 			ListSlowAddresses: func() []string { return l.slowAddresses },
 			ListNodes: func() (names, _ map[string]string) {
 				names = map[string]string{}

@@ -23,6 +23,8 @@ func TestConcurrentChangeOfTheClusterFileIsRefused(t *testing.T) {
 	_, err := provision.RemoveAggregator(directory, 1, func(string, time.Time) error {
 		_, err := provision.AddAggregator(directory, added)
 		require.ErrorIs(t, err, durable.ErrLocked)
+		_, err = provision.ReissueCertificate(directory, cluster, "aggregator-1")
+		require.ErrorIs(t, err, durable.ErrLocked)
 		_, err = provision.ReplaceCoordinator(directory, 1, replacement, nil, nil, func(uint64) error { return nil })
 		require.ErrorIs(t, err, durable.ErrLocked)
 		return nil

@@ -32,6 +32,11 @@ func ReissueCertificate(directory string, cluster config.Cluster, name string) (
 	if index < 0 {
 		return time.Time{}, fmt.Errorf("the name is %q, expected operator, monitor or a node of %s, such as %s", name, ClusterFile, subjects[len(subjects)-1].Name)
 	}
+	_, unlock, err := loadLockedCluster(directory) // A renewal in progress would write an older certificate over this one.
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer unlock()
 	return issueCertificates(directory, cluster, subjects[index])
 }
 

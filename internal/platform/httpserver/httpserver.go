@@ -4,6 +4,7 @@ package httpserver
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -50,7 +51,7 @@ func serveListener(ctx context.Context, socket net.Listener, descriptorLimit int
 	}
 	ctx = context.WithValue(ctx, listenerKey{}, listener)
 	supervised := &supervisor{lifetime: ctx, handler: handler, identifyPeer: credentials.IdentifyPeer, memberQueue: listener.memberQueue}
-	server := newServer(ctx, credentials.GetServerTLS(), restrictAnonymousClients(credentials.PublishRevocations(supervised)), logger)
+	server := newServer(ctx, credentials.GetServerTLS(), restrictAnonymousClients(closeExpiredClients(credentials.PublishRevocations(supervised))), logger)
 	server.TLSConfig.GetConfigForClient = admitHandshake
 	server.ConnState = func(accepted net.Conn, state http.ConnState) {
 		secured := accepted.(*tls.Conn)
@@ -69,6 +70,19 @@ func serveListener(ctx context.Context, socket net.Listener, descriptorLimit int
 		return fmt.Errorf("serve on %s: %w", listener.Addr(), err)
 	}
 	return nil
+}
+
+// closeExpiredClients ends a connection whose client certificate has expired, so that the client's next handshake presents its renewed one.
+func closeExpiredClients(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !identity.IsAnonymous(request.TLS) {
+			// A member's certificate only carries its Ed25519 key, and its validity does not matter.
+			if leaf := request.TLS.PeerCertificates[0]; leaf.PublicKeyAlgorithm != x509.Ed25519 && identity.GetWallTime().After(leaf.NotAfter) {
+				writer.Header().Set("Connection", "close")
+			}
+		}
+		handler.ServeHTTP(writer, request)
+	})
 }
 
 // restrictAnonymousClients gives a client without a certificate, such as a load balancer, one health check per connection.

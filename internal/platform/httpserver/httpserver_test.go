@@ -1,10 +1,13 @@
 package httpserver
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,4 +62,17 @@ func TestAHandlerOutlastsTheReadTimeout(t *testing.T) {
 	for _, request := range []string{"GET / HTTP/1.1\r\nHost: node\r\n\r\n", "POST / HTTP/1.1\r\nHost: node\r\nContent-Length: 2\r\n\r\n{}"} {
 		synctest.Test(t, func(t *testing.T) { require.Contains(t, sendRequest(t, handler, request), "202 Accepted") })
 	}
+}
+
+func TestConnectionEndsOnceItsClientCertificateHasExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		state := &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{NotAfter: time.Now().Add(time.Second)}}}
+		handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			request.TLS = state
+			time.Sleep(600 * time.Millisecond)
+			closeExpiredClients(http.NotFoundHandler()).ServeHTTP(writer, request)
+		})
+		responses := sendRequest(t, handler, strings.Repeat("GET / HTTP/1.1\r\nHost: node\r\n\r\n", 3))
+		require.Equal(t, 2, strings.Count(responses, "404 Not Found"))
+	})
 }
