@@ -22,7 +22,7 @@ func TestCommandWithoutBlobsCommitsAndFreesSpaceWhileAMajorityIsFull(t *testing.
 		directory := replica.config.DataDirectory
 		replica.config.SnapshotEntryCount = 1000
 		require.NoError(t, os.MkdirAll(directory, 0o700))
-		clustertest.SkipIfUnavailable(t, "a small file system needs root", unix.Mount("tmpfs", directory, "tmpfs", 0, "size=64m"))
+		clustertest.SkipIfUnavailable(t, "a small file system needs root", unix.Mount("tmpfs", directory, "tmpfs", 0, "size=1g"))
 		t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
 	}
 	cluster.startAll()
@@ -37,6 +37,7 @@ func TestCommandWithoutBlobsCommitsAndFreesSpaceWhileAMajorityIsFull(t *testing.
 			}
 		}
 		require.NoError(t, cluster.retryWhileUnavailable(cluster.getNode(id).WaitForReadIndex))
+		require.NoError(t, unix.Mount("", cluster.replicas[id].config.DataDirectory, "", unix.MS_REMOUNT, "size=64m"))
 		require.ErrorIs(t, os.WriteFile(cluster.replicas[id].config.DataDirectory+"/filler", make([]byte, 64<<20), 0o600), unix.ENOSPC)
 	}
 	cluster.waitForStatus(leader, func(status Status) bool { return status.HasPeerLowOnSpace })
@@ -46,7 +47,8 @@ func TestCommandWithoutBlobsCommitsAndFreesSpaceWhileAMajorityIsFull(t *testing.
 	refused := newRandomBlob(blobSize)
 	_, err := cluster.getNode(leader).SubmitCommand(ctx, refused.Digest[:], refused)
 	require.ErrorContains(t, err, "no space left on device")
-	for _, replica := range cluster.replicas {
+	for _, id := range []uint64{leader, followers[1]} { // The first follower cannot append that command.
+		replica := cluster.replicas[id]
 		replica.machine.mutex.Lock()
 		replica.machine.retainedCount = 0
 		replica.machine.mutex.Unlock()
