@@ -28,3 +28,16 @@ A `--redact` list takes the union too, without short decodings that have symbols
 
 `spellings.py` serves paths, cells, nested values and headers. It errs toward withholding: `matter=7.10` also withholds matter 7.1, because a float cannot tell them apart.
 Commas do not split a cell unless it has an address, or `client=Acme` would match "Acme, Inc.".
+
+## Cost
+
+CPU seconds for 50,000 records of 1 kB, in two alternating runs. A text table is read once more for its encoding, and a CSV file again for its quoting.
+
+| Step | Before | After |
+| --- | --- | --- |
+| Reading CSV | 2.8–3.0 | 5.0–5.2 |
+| Reading JSON Lines | 2.0–2.3 | 2.9–3.0 |
+| Reading Parquet | 2.1–2.8 | 3.5 |
+| Matching three patterns, now with a cache of short values | 3.4–4.8 | 2.1–2.4 |
+
+`--pseudonymize amounts` went from 0.95 to 0.90 MB/s on CUAD, and ran at 0.30 MB/s before its expression tested first whether a word can begin a match.
