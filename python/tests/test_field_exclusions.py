@@ -144,3 +144,18 @@ def test_rows_never_get_the_approval_key_of_a_later_content(monkeypatch):
     monkeypatch.setattr(contracts, "iterate_rows", iterate_and_replace)
     (problem,) = read_items("a.csv", "text\nShown")
     assert problem.is_temporary and "changed" in problem.detail
+
+
+@pytest.mark.xfail(strict=True, reason="the reader does not pass the field to exclusions")
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("a.jsonl", '{"client": "Acme", "client": "Bolt", "text": "secret"}'),
+        ("a.jsonl", '{"messages": [{"role": "user", "content": "a", "name": "Acme"}, {"role": "ai", "content": "b"}]}'),
+        ("a.csv", "input,text\nAcme,secret\n"),
+        ("a.tsv", "client\ttext\nAcme\tsecret\n1.\tsecret\n"),
+    ],
+    ids=["repeated key", "field of a message", "untrained input", "aligned continuation"],
+)
+def test_pattern_withholds_a_record_with_an_unusual_field(name, content):
+    assert list_used_texts(name, content, "Acme") == []

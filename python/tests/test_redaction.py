@@ -287,3 +287,9 @@ def test_term_is_redacted_below_the_keys_of_the_structure():
     contract = Contract(json.dumps(record), "", "", objective="chat")
     redacted = Redactor(["Acme", "assistant", "string", "0"]).redact_contract(contract)
     assert redacted.text == re.sub("(?i)acme", "[REDACTED]", contract.text)
+
+
+@pytest.mark.xfail(strict=True, reason="no known currency is beside the amount")
+@pytest.mark.parametrize("text", ["It costs 875p.", "It costs $5 per share or 875 per unit."])
+def test_amount_without_an_adjacent_currency_is_replaced(text):
+    assert "875" not in pseudonymize_text("amounts", text)
