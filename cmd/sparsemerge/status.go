@@ -125,7 +125,7 @@ func printRun(output io.Writer, run protocol.RunStatus) {
 				progress = fmt.Sprintf("planned for %.1f s, %s", planned, progress)
 			}
 		}
-		if round.Open && round.PendingCount > 0 {
+		if round.Open && round.PendingCount > 0 && round.SavedCount == 0 {
 			progress += fmt.Sprintf("; %d pending until minimum_updates (%d) are in", round.PendingCount, round.Descriptor.MinimumUpdates)
 		}
 		fmt.Fprintf(output, "Round\t%d: %d saved, quorum %d of %d, %s\n",

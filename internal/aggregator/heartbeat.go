@@ -133,6 +133,9 @@ func (s *Server) RunHeartbeats(ctx context.Context) error {
 
 func (s *Server) sendHeartbeats(ctx context.Context, address string, message shard.Heartbeat, addCoordinators func([]string)) {
 	for wasFailing := false; ctx.Err() == nil; {
+		if s.config.GetCertificateExpiry != nil {
+			message.CertificateExpiry = s.config.GetCertificateExpiry()
+		}
 		startTime := time.Now()
 		requestContext, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 		reply, err := client.CallServer[shard.HeartbeatReply](requestContext, s.config.Client, address, shard.RouteHeartbeat, message)

@@ -37,7 +37,7 @@ func RunService(ctx context.Context, node config.Node, credentials *identity.Cre
 	settings := ServerConfig{
 		Name: credentials.Name, Address: node.Address, Coordinators: node.ListCoordinators(), LinkMbit: node.LinkMbit, Logger: logger,
 		Client: newClient(credentials.GetClientTLSForRole(identity.RoleCoordinator)), PeerClient: newClient(credentials.GetClientTLS()),
-		HasLease: func() bool { return credentials.CountConfirmations() > len(node.Coordinators)/2 },
+		HasLease: func() bool { return credentials.CountConfirmations() > len(node.Coordinators)/2 }, GetCertificateExpiry: credentials.GetExpiry,
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	var payloads *store.Store

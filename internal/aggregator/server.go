@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"time"
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/shard"
@@ -24,6 +25,8 @@ type ServerConfig struct {
 	OpenPayload func(digest.Digest) (*os.File, error)
 	HasLease    func() bool
 	Logger      *slog.Logger
+	// GetCertificateExpiry may be nil.
+	GetCertificateExpiry func() time.Time
 }
 
 // Server does the work that the leader assigns to it, and caches downloads.

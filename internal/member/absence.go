@@ -26,7 +26,7 @@ const stopAnnouncementTimeout = 2 * time.Second
 func (a *runAgent) getAbsenceReason() string {
 	switch profile := a.store.trainer.getProfile(); {
 	case a.config.isOutsideWindow():
-		return "it is outside its training windows"
+		return protocol.ReasonOutsideWindows
 	case profile.HasStopped && profile.StopCause == stopCauseNoData && !a.store.isPrivate():
 		return "its trainer has found no data" // Differential privacy does not cover that fact.
 	case profile.HasStopped && profile.StopCause != "":

@@ -17,6 +17,32 @@ func formatFutureWindow() string {
 	return fmt.Sprintf("['%s-%s']", now.Add(2*time.Hour).Format("15:04"), now.Add(3*time.Hour).Format("15:04"))
 }
 
+// prependConfig adds lines at the top of member.toml, as the member guide says.
+func (m *testMember) prependConfig(lines string) (restore func()) {
+	return m.editConfig("format_version =", lines+"\nformat_version =")
+}
+
+func TestOperatorSeesAnInvalidConfigurationUntilItIsCorrected(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	cluster.createRun(nil)
+	m.startAgent()
+	m.trainRounds(1)
+	waitForReason := func(isExpected bool) {
+		waitUntil(t, fmt.Sprintf("the invalid configuration is reported: %t", isExpected), func() bool {
+			status, err := cluster.Operator.Client.GetStatus(t.Context())
+			require.NoError(t, err)
+			return (status.Members[0].IdleReason == protocol.ReasonInvalidConfiguration) == isExpected
+		})
+	}
+	restore := m.prependConfig("training_windows = ['nights']")
+	waitForReason(true)
+	restore()
+	waitForReason(false)
+	m.trainRounds(2)
+}
+
 func (m *testMember) waitUntilAway(isExpected bool) {
 	m.t.Helper()
 	waitUntil(m.t, fmt.Sprintf("away is %t", isExpected), func() bool {
@@ -41,7 +67,7 @@ func TestAnnouncedAbsenceDelaysNoRoundAndKeepsTheResidual(t *testing.T) {
 		},
 		"window ends": {
 			func(m *testMember) {
-				m.editConfig("training_windows = []", window)
+				m.prependConfig(window)
 				m.waitUntilAway(true)
 				require.Nil(m.t, m.pollTask(20*pollInterval))
 			},
@@ -94,7 +120,7 @@ func TestBandwidthLimitBoundsADownload(t *testing.T) {
 	const limitMbit = 2
 	cluster := startCluster(t)
 	m := cluster.joinMember("firm", "")
-	m.editConfig("bandwidth_limit_mbit = 0.0", fmt.Sprint("bandwidth_limit_mbit = ", limitMbit))
+	m.prependConfig(fmt.Sprint("bandwidth_limit_mbit = ", limitMbit))
 	cluster.createRun(func(settings *protocol.RunSettings) { settings.SlowestLinkMbit = limitMbit })
 	startTime := time.Now()
 	m.startAgent()
@@ -107,14 +133,14 @@ func TestBandwidthLimitBoundsADownload(t *testing.T) {
 func TestMalformedHoursOrBandwidthNameTheirCause(t *testing.T) {
 	t.Parallel()
 	m := startCluster(t).joinMember("firm", "")
-	for _, test := range []struct{ original, replacement, expected string }{
-		{"training_windows = []", "training_windows = ['nights']", `training window is "nights", expected`},
-		{"bandwidth_limit_mbit = 0.0", "bandwidth_limit_mbit = -1", "bandwidth_limit_mbit is -1, expected"},
+	for _, test := range []struct{ line, expected string }{
+		{"training_windows = ['nights']", `training window is "nights", expected`},
+		{"bandwidth_limit_mbit = -1", "bandwidth_limit_mbit is -1, expected"},
 	} {
-		m.editConfig(test.original, test.replacement)
+		restore := m.prependConfig(test.line)
 		_, err := member.LoadConfig(m.directory)
 		require.ErrorContains(t, err, test.expected)
-		m.editConfig(test.replacement, test.original)
+		restore()
 	}
 }
 

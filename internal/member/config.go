@@ -55,8 +55,9 @@ type Config struct {
 	ClusterKey    PublicKey     `toml:"cluster_key"`
 
 	// TrainingWindows is empty if the member may train at any time. BandwidthLimitMbit, unless 0, applies to each direction.
-	TrainingWindows    []TrainingWindow `toml:"training_windows"     comment:"Local times at which the member trains, such as ['Mon-Fri 19:00-07:00', 'Sat-Sun']. If empty, always."`
-	BandwidthLimitMbit float64          `toml:"bandwidth_limit_mbit" comment:"The agent's highest speed in each direction, in Mbit/s. 0 is no limit."`
+	// Both are omitted at their defaults, because TOML refuses a key that the user adds a second time.
+	TrainingWindows    []TrainingWindow `toml:"training_windows,omitempty"     comment:"Local times at which the member trains, such as ['Mon-Fri 19:00-07:00', 'Sat-Sun']. If empty, always."`
+	BandwidthLimitMbit float64          `toml:"bandwidth_limit_mbit,omitempty" comment:"The agent's highest speed in each direction, in Mbit/s. 0 is no limit."`
 
 	// ExtraStallSeconds keeps a link that delivers in bursts from being taken for a failed server, which costs a repeated
 	// transfer. It is 0 because it delays each failover; see journal/pipelined-rounds.md.
@@ -68,6 +69,8 @@ type Config struct {
 	// keys has the epochs of identity.ClusterKeyFile, which a member directory gets with the first rotation.
 	keys    protocol.KeyChain
 	content []byte // of the file
+	// timeZone is that of TrainingWindows, and nil without any.
+	timeZone *time.Location
 }
 
 // GetKeyChain returns the cluster's signing keys, as far as the directory has them.
@@ -107,8 +110,20 @@ func LoadConfig(directory string) (Config, error) {
 	return loaded, nil
 }
 
-// readConfigFile does not parse the file again if it still has the content of previous, which may be nil.
+// readConfigFile also reads the time zone, which can change while the file does not.
 func readConfigFile(directory string, previous *Config) (Config, error) {
+	loaded, err := parseConfigFile(directory, previous)
+	if err != nil || len(loaded.TrainingWindows) == 0 {
+		return loaded, err
+	}
+	if loaded.timeZone, err = loadLocalTimeZone(); err != nil {
+		return loaded, fmt.Errorf("%s: training_windows needs the local time: %w", filepath.Join(directory, ConfigFileName), err)
+	}
+	return loaded, nil
+}
+
+// parseConfigFile does not parse the file again if it still has the content of previous, which may be nil.
+func parseConfigFile(directory string, previous *Config) (Config, error) {
 	path := filepath.Join(directory, ConfigFileName)
 	content, err := config.ReadText(path)
 	switch {
@@ -219,6 +234,7 @@ type liveConfig struct{ atomic.Pointer[Config] }
 
 // isOutsideWindow reports whether training_windows forbids tasks and downloads now.
 func (c *liveConfig) isOutsideWindow() bool {
-	windows, now := c.Load().TrainingWindows, time.Now()
-	return len(windows) > 0 && !slices.ContainsFunc(windows, func(window TrainingWindow) bool { return window.containsTime(now) })
+	current := c.Load()
+	isOpen := func(window TrainingWindow) bool { return window.containsTime(time.Now().In(current.timeZone)) }
+	return len(current.TrainingWindows) > 0 && !slices.ContainsFunc(current.TrainingWindows, isOpen)
 }

@@ -172,8 +172,11 @@ type activity struct {
 
 func (a *runAgent) getActivity() activity {
 	view, run := a.store.view.Load(), &a.store.getState().Run
-	if refusal, _ := a.policy.findRefusal(view); refusal != nil && view != nil && view.Run == run.ID {
+	switch refusal, err := a.policy.findRefusal(view); {
+	case refusal != nil && view != nil && view.Run == run.ID:
 		return activity{protocol.ReadinessIdle, refusal.Reason}
+	case err != nil && a.store.hasSpecification(run):
+		return activity{protocol.ReadinessIdle, protocol.ReasonInvalidConfiguration}
 	}
 	if outbox := run.GetOutbox(); outbox != nil {
 		if isSignedWith(outbox, a.key) && !a.barrier.isScanPending() { // A scan can take hours.

@@ -32,3 +32,28 @@ func TestMalformedTrainingWindowIsRefused(t *testing.T) {
 		require.ErrorContains(t, new(TrainingWindow).UnmarshalText([]byte(text)), "expected days, times or both", text)
 	}
 }
+
+func TestTrainingWindowsUseTheTimeZoneOfTZ(t *testing.T) {
+	directory := t.TempDir()
+	var window TrainingWindow
+	require.NoError(t, window.UnmarshalText([]byte("Mon")))
+	require.NoError(t, Config{FormatVersion: formatVersion, Coordinators: []string{"coordinator"}, TrainingWindows: []TrainingWindow{window}}.saveConfig(directory))
+	// The values are the offsets in minutes in January and in July.
+	for variable, expected := range map[string][2]int{
+		"": {0, 0}, "UTC0": {0, 0}, "America/New_York": {-300, -240}, ":Asia/Kolkata": {330, 330}, "EST5EDT,M3.2.0,M11.1.0": {-300, -240},
+		"AEST-10AEDT,M10.1.0,M4.1.0/3": {660, 600}, "<+0545>-5:45": {345, 345}, "UTC+3": {-180, -180},
+	} {
+		t.Setenv("TZ", variable)
+		loaded, err := LoadConfig(directory)
+		require.NoError(t, err, variable)
+		for index, month := range []time.Month{time.January, time.July} {
+			_, offset := time.Date(2030, month, 15, 0, 0, 0, 0, loaded.timeZone).Zone()
+			require.Equal(t, expected[index], offset/60, "%q in %s", variable, month)
+		}
+	}
+	for _, variable := range []string{"Europe/Berln", "/missing/zone", "EST5EDT,M3.2.0"} {
+		t.Setenv("TZ", variable)
+		_, err := LoadConfig(directory)
+		require.ErrorContains(t, err, "TZ is", variable)
+	}
+}

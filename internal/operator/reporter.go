@@ -58,7 +58,7 @@ func (r *Reporter) GetReport(ctx context.Context, selector string) (*health.Repo
 	observation := health.Observation{Status: status, HasQuorum: err == nil, Time: identity.GetWallTime(), OperatorCertificateExpiry: r.operator.Credentials.GetExpiry()}
 	observation.ClientRole = string(r.operator.Credentials.Role)
 	if observation.HasQuorum {
-		observation.PartitionedIDs = r.listPartitionedReplicas(context.WithoutCancel(ctx), status.Replicas)
+		observation.PartitionedIDs = r.probeVoters(context.WithoutCancel(ctx), status.Replicas)
 	}
 	for _, aggregator := range cluster.Aggregators {
 		observation.AggregatorAddresses = append(observation.AggregatorAddresses, aggregator.Address)
@@ -70,22 +70,25 @@ func (r *Reporter) GetReport(ctx context.Context, selector string) (*health.Repo
 	return new(health.NewReport(observation)), err
 }
 
-// listPartitionedReplicas returns the ids of the replicas that answer this machine, but not the coordinator that sent the status.
-func (r *Reporter) listPartitionedReplicas(ctx context.Context, replicas []protocol.ReplicaStatus) (ids []uint64) {
+// probeVoters asks each replica directly. It returns the ids of those that answer this machine, but not the coordinator that
+// sent the status. It also sets the flags of replicas that a coordinator of an earlier release omits.
+func (r *Reporter) probeVoters(ctx context.Context, replicas []protocol.ReplicaStatus) (partitionedIDs []uint64) {
 	var servers []config.Server
 	for _, replica := range replicas {
-		if replica.Error != "" {
-			servers = append(servers, config.Server{ID: replica.ID, Address: replica.Address})
-		}
+		servers = append(servers, config.Server{ID: replica.ID, Address: replica.Address})
 	}
 	ctx, cancel := context.WithTimeout(ctx, partitionProbeTimeout)
 	defer cancel()
 	for index, report := range r.operator.probeServers(ctx, servers) {
-		if report.Replica.Error == "" && report.Replica.ID == servers[index].ID {
-			ids = append(ids, report.Replica.ID)
+		switch replica, probed := &replicas[index], report.Replica; {
+		case probed.Error != "" || probed.ID != replica.ID:
+		case replica.Error != "":
+			partitionedIDs = append(partitionedIDs, replica.ID)
+		default:
+			replica.AwaitsUpgrade, replica.IsAwaitingSigningKey = probed.AwaitsUpgrade, probed.IsAwaitingSigningKey
 		}
 	}
-	return ids
+	return partitionedIDs
 }
 
 // getFirstStatus asks all addresses at once, so that a hung coordinator does not delay the answer.

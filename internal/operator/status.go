@@ -202,6 +202,9 @@ func (o *Operator) checkStores(stores []protocol.StoreStatus) error {
 		if index >= 0 && stores[index].Problem != "" {
 			return fmt.Errorf("the store of %s is incomplete: %s", node.Name, stores[index].Problem)
 		}
+		if index >= 0 && len(stores[index].UnreachablePeers) > 0 {
+			return fmt.Errorf("the store of %s cannot reach those of %v", node.Name, stores[index].UnreachablePeers)
+		}
 	}
 	return nil
 }

@@ -90,6 +90,7 @@ func (s *Store) GetReport() (report placement.Report) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	report.Instance, report.Revision, report.DiskError = s.instance, s.directory.Revision, s.disk.getProblem(s.files.PollHealth())
+	report.UnreachablePeers = s.listUnreachablePeers()
 	for _, payload := range s.listAbsentPayloads() {
 		if !payload.lostTime.IsZero() {
 			report.LostCount++
@@ -118,6 +119,11 @@ func (s *Store) isArriving(payload *assignedPayload) bool {
 func (s *Store) RunTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	tasks.Go(func() {
+		for wait.SleepForDuration(ctx, probeInterval) {
+			s.probePeers(ctx)
+		}
+	})
 	tasks.Go(func() {
 		s.files.RunScrubber(ctx, scrubInterval, func(_ digest.Digest, err error) { s.config.Logger.Warn("repairing a corrupt payload", "error", err) })
 	})

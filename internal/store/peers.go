@@ -28,6 +28,7 @@ const (
 	routeAssignment protocol.Route = "PUT /v1/store/assignment"        // placement.Assignment -> placement.Report
 	routeAddPayload protocol.Route = "POST /v1/store/payloads"         // the input of writePayload -> the instance
 	routeGetPayload protocol.Route = "GET /v1/store/payloads/{digest}" // bytes
+	routeProbe      protocol.Route = "GET /v1/store/probe"             // an empty response
 
 	readProgressTimeout = 10 * time.Second
 	silenceMemory       = time.Minute
@@ -70,6 +71,7 @@ func (s *Store) NewHandler() http.Handler {
 		_, err := io.WriteString(writer, s.instance)
 		return err
 	})
+	handle(routeProbe, true, func(http.ResponseWriter, *http.Request) error { return nil })
 	handle(routeGetPayload, true, s.servePayload)
 	return mux
 }

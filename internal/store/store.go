@@ -65,6 +65,8 @@ type Store struct {
 	// arrivingCounts has the number of transfers in progress for each update.
 	arrivingCounts map[updateKey]int
 	disk           diskMonitor
+	// probeFailureCounts has the number of consecutive failed probes of each peer, by name.
+	probeFailureCounts map[string]int
 }
 
 type updateKey struct {

@@ -280,3 +280,22 @@ func TestSilentSourceIsAskedLastAfterItsTimeout(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, c.stores[0].losesNextReply.Load(), "expected no request")
 }
+
+func TestStoreReportsAnAvailablePeerThatItCannotReach(t *testing.T) {
+	c := startCluster(t, 1, 2, 3)
+	probePeers := func() []string {
+		c.stores[0].probePeers(t.Context())
+		return c.stores[0].GetReport().UnreachablePeers
+	}
+	c.stores[1].isHung.Store(true)
+	require.Empty(t, probePeers(), "one failure is no blocked link")
+	require.Equal(t, []string{"aggregator-1"}, probePeers())
+	c.stores[1].isHung.Store(false)
+	require.Empty(t, probePeers())
+
+	c.stores[2].server.Close()
+	probePeers()
+	require.Equal(t, []string{"aggregator-2"}, probePeers())
+	c.markUnavailableAtFirstStore(2)
+	require.Empty(t, c.stores[0].GetReport().UnreachablePeers)
+}

@@ -74,6 +74,9 @@ func TestPageLinksTheRunsAndItsRemediesNameTheExperiment(t *testing.T) {
 	require.NoError(t, chromedp.Do(page.Context, chromedp.Navigate(browsertest.EvaluateScript[string](page, `document.querySelector("#runs a").href`))))
 	page.WaitForText("h1", "initial")
 	page.WaitForText("#runs", "trial (experiment, waiting)")
+	require.NoError(t, chromedp.Do(page.Context, chromedp.Navigate(browsertest.EvaluateScript[string](page, "location.href")+"?run=nope")))
+	page.WaitForText("#connection", "Unknown run")
+	page.WaitForText("#warnings", `no run has the name or id "nope"`)
 }
 
 func TestEachRunKeepsItsOwnFiguresAndTheMonitorReadsNoStatistics(t *testing.T) {

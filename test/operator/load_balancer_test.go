@@ -1,13 +1,16 @@
 package operator_test
 
 import (
+	"bytes"
 	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -44,16 +47,50 @@ func startBalancedConsortium(t *testing.T) (c *consortium, memberAddress, listen
 	return c, memberAddress, listenAddress
 }
 
-// startHAProxy runs the configuration in deploy/, with this cluster's addresses.
-func (c *consortium) startHAProxy(listenAddress string) {
+// startNameServer answers with the IPv4 address of a name's first label, or with NXDOMAIN. It returns its own address.
+func startNameServer(t *testing.T, records map[string]netip.Addr) string {
+	const headerSize, typeAndClassSize, typeA, nameError = 12, 4, 1, 3
+	connection, err := net.ListenPacket("udp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, connection.Close()) })
+	go func() {
+		for query := make([]byte, 1500); ; {
+			_, sender, err := connection.ReadFrom(query)
+			if err != nil {
+				return
+			}
+			name := query[headerSize:]
+			question := name[:bytes.IndexByte(name, 0)+1+typeAndClassSize]
+			response := slices.Concat(query[:2], []byte{0x81, 0x80, 0, 1, 0, 0, 0, 0, 0, 0}, question)
+			if address, isFound := records[string(name[1:1+name[0]])]; !isFound {
+				response[3] |= nameError
+			} else if question[len(question)-3] == typeA {
+				response[7] = 1 // ANCOUNT
+				response = slices.Concat(response, question, []byte{0, 0, 0, 60, 0, 4}, address.AsSlice())
+			}
+			_, _ = connection.WriteTo(response, sender) // The client repeats its query.
+		}
+	}()
+	return connection.LocalAddr().String()
+}
+
+// startHAProxy runs the configuration in deploy/, with this cluster's ports and a name server that lacks missingLabels.
+func (c *consortium) startHAProxy(listenAddress string, missingLabels ...string) {
 	binary, err := exec.LookPath("haproxy")
 	clustertest.SkipIfUnavailable(c.t, "haproxy", err)
 	content, err := os.ReadFile("../../deploy/haproxy.cfg")
 	require.NoError(c.t, err)
 	replacements := []string{":443", listenAddress, "ca-file authority.pem", "ca-file " + c.getPath("cluster", "monitor", "authority.pem")}
+	records := map[string]netip.Addr{}
 	for index, node := range c.cluster.Coordinators {
-		replacements = append(replacements, fmt.Sprintf("c%d.consortium.example:7400", index+1), node.Address)
+		label, address := fmt.Sprint("c", index+1), netip.MustParseAddrPort(node.Address)
+		replacements = append(replacements, label+".consortium.example:7400", fmt.Sprint(label, ".consortium.example:", address.Port()))
+		if !slices.Contains(missingLabels, label) {
+			records[label] = address.Addr()
+		}
 	}
+	require.Regexp(c.t, `(?s)parse-resolv-conf.*init-addr none`, string(content), "the test would query the machine's name server")
+	replacements = append(replacements, "parse-resolv-conf", "nameserver test "+startNameServer(c.t, records))
 	c.writeFile("haproxy.cfg", "global\n    maxconn 100\n    nbthread 1\n"+strings.NewReplacer(replacements...).Replace(string(content)))
 	process := &localcluster.Process{Name: "haproxy", Binary: binary, Arguments: []string{"-db", "-f", c.getPath("haproxy.cfg")}, LogPath: c.getPath("haproxy.log")}
 	require.NoError(c.t, process.StartProcess())
@@ -88,6 +125,16 @@ func TestMembersTrainThroughOneAddressWhileCoordinatorsFail(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []string{memberAddress}, config.Coordinators)
 	}
+}
+
+func TestLoadBalancerStartsAlthoughACoordinatorHasNoDNSRecord(t *testing.T) {
+	t.Parallel()
+	c, memberAddress, listenAddress := startBalancedConsortium(t)
+	c.startHAProxy(listenAddress, "c3")
+	c.waitUntil(func(collector *assert.CollectT) {
+		status, _ := fetchURL(collector, c.newAnonymousClient(), "https://"+memberAddress+"/readyz")
+		require.Equal(collector, http.StatusOK, status)
+	})
 }
 
 func TestCoordinatorWithoutAQuorumFailsItsHealthCheckAndClosesMembersConnections(t *testing.T) {

@@ -167,3 +167,18 @@ func TestPageAttributesRefusalsToTheMemberAndTheRun(t *testing.T) {
 	page.WaitForText("dialog", "Refused updatesNone.")
 	require.EqualValues(t, refusalCount, c.getReport().Refusals[protocol.CodeMalformed], "the cluster's total stays")
 }
+
+func TestStatusWarnsAboutAnAggregatorsCertificateUntilItIsRenewed(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 1)
+	content, err := os.ReadFile(c.getPath("cluster", "cluster.toml"))
+	require.NoError(t, err)
+	content = regexp.MustCompile(`(?m)^certificate_days .*$`).ReplaceAll(content, nil)
+	for _, dayCount := range []int{1, 365} {
+		c.writeFile("cluster/cluster.toml", fmt.Sprintf("certificate_days = %d\n%s", dayCount, content))
+		c.runCommand("cluster", "renew")
+		c.waitUntil(func(t *assert.CollectT) {
+			require.Equal(t, dayCount == 1, strings.Contains(c.runCommand("status"), "the certificate of aggregator "+c.cluster.Aggregators[0].Address))
+		})
+	}
+}

@@ -68,6 +68,9 @@ func checkRollingUpgrade(t *testing.T, commit string, acceptsMembers bool) {
 		node.Binary = clustertest.GetBinary(t)
 		require.NoError(t, node.StartProcess())
 		c.runCommand("cluster", "wait")
+		if node == cluster.Coordinators[0] && commit == "1cffccd" { // That release omits the upgraded coordinator's flag.
+			require.Contains(t, c.runCommand("status"), "upgrade and restart coordinators [2 3]")
+		}
 		if slices.Contains(cluster.Aggregators, node) {
 			upgradedAggregators = append(upgradedAggregators, node.Address)
 		}

@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
@@ -219,4 +221,34 @@ func TestPageLabelsAnUndecidedResultAndOneOfPublicText(t *testing.T) {
 	status.Runs[0].State, status.Runs[0].IsResultPublic = protocol.RunFinished, true
 	cluster.setStatus(status, true)
 	p.WaitForText("#summary", "unverified: chosen on public text")
+}
+
+func TestPageShowsAResultThatIsTheLastVersion(t *testing.T) {
+	t.Parallel()
+	status := generateStatus()
+	status.Runs[0].State, status.Runs[0].Round = protocol.RunFinished, nil
+	browsertest.OpenPage(t, startFakeCluster(t, status).pageURL).WaitForText("#summary", "ResultVersion 37")
+}
+
+func TestExperimentsPageShowsItsOwnMembersRoundAndCurve(t *testing.T) {
+	t.Parallel()
+	status := generateStatus()
+	run := &status.Runs[0]
+	run.Experiment, run.Members = run.Name, []string{"Firm 201", "Firm 202", "Firm 203"}
+	for index := range status.Members {
+		status.Members[index].IsOutsideRun = !slices.Contains(run.Members, status.Members[index].Name)
+	}
+	status.Members[200].Withdrawn, status.Members[200].Away = true, true
+	run.Round.SavedCount, run.Round.PendingCount, run.Losses[20].Representative = 112, 65, false
+	run.MemberTasks = []protocol.TaskSummary{{TaskScore: protocol.TaskScore{Task: "indemnification"}, Version: 36, ReportCount: 3}}
+	p := browsertest.OpenPage(t, startFakeCluster(t, status).pageURL)
+	p.WaitForText("h1", run.Name)
+
+	assert.Contains(t, p.ListTexts(".tile"), "Active members2of 3 in the run; 1 away")
+	assert.ElementsMatch(t, run.Members, p.ListTexts(nameCells)[:3])
+	assert.Empty(t, p.ListTexts(".cells .critical"), "the suspended member is outside the run")
+	assert.Contains(t, p.ListTexts("#round .meter"), "Quorum112 of 239 saved")
+	assert.Equal(t, len(run.Losses)-2, browsertest.EvaluateScript[int](p, `document.querySelector("#loss .curve").points.length`), "two points are not representative")
+	require.NoError(t, chromedp.Do(p.Context, chromedp.EmulateViewport(390, 740)))
+	assert.Less(t, browsertest.EvaluateScript[int](p, `document.querySelector("#tasks .meter-label span").offsetHeight`), 30, "the task's name has one line")
 }

@@ -92,7 +92,11 @@ func (s *Server) serveReport(writer http.ResponseWriter, request *http.Request) 
 	defer cancel()
 	report, err := s.getReport(ctx, request.URL.Query().Get(protocol.ParameterRun))
 	if report == nil {
-		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		status := http.StatusInternalServerError
+		if protocol.GetCode(err) == protocol.CodeNotFound {
+			status = http.StatusNotFound
+		}
+		http.Error(writer, err.Error(), status)
 		return
 	}
 	writer.Header().Set("Content-Type", "application/json")

@@ -79,6 +79,7 @@ func NewReport(observation Observation) Report {
 	for _, replica := range report.Replicas {
 		report.checkReplica(replica, commitIndex, slices.Contains(observation.PartitionedIDs, replica.ID))
 	}
+	report.checkUpgrade()
 	report.checkCertificate("the "+cmp.Or(observation.ClientRole, "operator"), observation.OperatorCertificateExpiry)
 	if report.IsKeyRotationDue {
 		report.addWarning("signing_key_exposed", SeverityWarning,
@@ -128,14 +129,39 @@ func (r *Report) checkAggregators(addresses []string) {
 		index := slices.IndexFunc(r.Aggregators, func(aggregator protocol.AggregatorStatus) bool { return aggregator.Address == address })
 		if index < 0 {
 			r.Aggregators = append(r.Aggregators, protocol.AggregatorStatus{Address: address, Problem: "no heartbeat"})
-			r.addWarning("aggregator_missing", SeverityWarning, "aggregator %s sends no heartbeat; start or restart it, or run `sparsemerge cluster remove-aggregator`", address)
+			r.addWarning("aggregator_missing", SeverityWarning,
+				"aggregator %s sends no heartbeat; start or restart it, or run `sparsemerge cluster remove-aggregator`%s", address, r.describeLostStore(address))
 		} else if aggregator := r.Aggregators[index]; !aggregator.Healthy {
 			r.addWarning("aggregator_unhealthy", SeverityWarning,
-				"aggregator %s is not in use (%s); restart it, or run `sparsemerge cluster remove-aggregator`", address, escapeBackticks(aggregator.Problem))
+				"aggregator %s is not in use (%s); restart it, or run `sparsemerge cluster remove-aggregator`%s", address, escapeBackticks(aggregator.Problem), r.describeLostStore(address))
 		} else if len(aggregator.MissingAt) > 0 {
 			r.addWarning("aggregator_missing", SeverityWarning,
 				"aggregator %s does not reach coordinators %v; check the firewalls and proxies between them", address, aggregator.MissingAt)
 		}
+	}
+	for _, aggregator := range r.Aggregators {
+		r.checkCertificate("aggregator "+aggregator.Address, aggregator.CertificateExpiry)
+	}
+}
+
+// checkUpgrade warns while the coordinators run different releases. An upgraded one serves nothing until all are upgraded.
+func (r *Report) checkUpgrade() {
+	var upgradedIDs, earlierIDs []uint64
+	severity := SeverityWarning
+	for _, replica := range r.Replicas {
+		switch {
+		case replica.Error != "" || replica.Recovering: // An empty disk also has no upgraded state.
+		case replica.AwaitsUpgrade:
+			if upgradedIDs = append(upgradedIDs, replica.ID); replica.Role == "leader" {
+				severity = SeverityCritical
+			}
+		default:
+			earlierIDs = append(earlierIDs, replica.ID)
+		}
+	}
+	if len(upgradedIDs) > 0 && len(earlierIDs) > 0 {
+		r.addWarning("replica_awaiting_upgrade", severity,
+			"the upgrade is unfinished: no round proceeds while one of the coordinators %v leads; upgrade and restart coordinators %v", upgradedIDs, earlierIDs)
 	}
 }
 
@@ -173,6 +199,9 @@ func (r *Report) checkReplica(replica protocol.ReplicaStatus, commitIndex uint64
 				"run `sparsemerge cluster override-recovery %d`", replica.ID, replica.AwaitedPeers, replica.ID)
 	case replica.Recovering:
 		r.addWarning("replica_recovering", SeverityWarning, "coordinator %d is catching up and does not vote yet; stop no other coordinator", replica.ID)
+	case replica.IsAwaitingSigningKey:
+		r.addWarning("replica_awaiting_signing_key", SeverityWarning,
+			"coordinator %d lacks the signing key, so it can publish no version; if no other coordinator sends it, run `sparsemerge cluster rotate-key`", replica.ID)
 	case replica.AppliedIndex+laggingEntryCount < commitIndex:
 		r.addWarning("replica_lagging", SeverityWarning, "coordinator %d is %d log entries behind; check its disk and network",
 			replica.ID, commitIndex-replica.AppliedIndex)

@@ -38,6 +38,13 @@ func TestEachConditionHasOneWarning(t *testing.T) {
 		"warning store_leaving": func(s *protocol.Status) {
 			s.Stores = []protocol.StoreStatus{{Name: "aggregator-1", IsLeaving: true, IsDrained: true}}
 		},
+		"warning replica_awaiting_upgrade":     func(s *protocol.Status) { s.Replicas[0].AwaitsUpgrade = true },
+		"critical replica_awaiting_upgrade":    func(s *protocol.Status) { s.Replicas[0].AwaitsUpgrade, s.Replicas[0].Role = true, "leader" },
+		"warning replica_awaiting_signing_key": func(s *protocol.Status) { s.Replicas[0].IsAwaitingSigningKey = true },
+		"warning member_misconfigured":         func(s *protocol.Status) { s.Members[1].IdleReason = protocol.ReasonInvalidConfiguration },
+		"warning store_links_blocked": func(s *protocol.Status) {
+			s.Stores = []protocol.StoreStatus{{Name: "aggregator-1", UnreachablePeers: []string{"aggregator-2"}}, {Name: "aggregator-2"}}
+		},
 		"warning run_waiting": func(s *protocol.Status) { s.Runs[0].Settings.MinimumMembers = 2 },
 	} {
 		replica := protocol.ReplicaStatus{CommitIndex: 9000, AppliedIndex: 8990, CertificateExpiry: now.AddDate(0, 0, 31)}
@@ -100,4 +107,33 @@ func TestWeightLimitIsReportedWhileTheRunIsPaused(t *testing.T) {
 		}})
 		require.Len(t, report.Warnings, expectedCount, state)
 	}
+}
+
+func TestRoundIsOverdueOnlyLongAfterItsDeadlineOrItsClose(t *testing.T) {
+	for _, test := range []struct {
+		isOpen         bool
+		elapsedSeconds float64
+		expectedCount  int
+	}{{true, 659, 0}, {true, 661, 1}, {false, 79, 0}, {false, 81, 1}} {
+		round := &protocol.RoundStatus{Open: test.isOpen, ElapsedSeconds: test.elapsedSeconds, Descriptor: protocol.Descriptor{DeadlineSeconds: 600}}
+		run := protocol.RunStatus{Round: round, LastMerge: &protocol.Publication{MergeSeconds: 10}}
+		require.Len(t, NewReport(Observation{HasQuorum: true, Status: protocol.Status{OtherRuns: []protocol.RunStatus{run}}}).Warnings, test.expectedCount, test)
+	}
+}
+
+func TestLostStoreAlwaysHasTheCautionAndNoRawError(t *testing.T) {
+	for _, aggregators := range [][]protocol.AggregatorStatus{{{Address: "store", Healthy: true}}, {{Address: "store"}}, nil} {
+		status := protocol.Status{Aggregators: aggregators, Stores: []protocol.StoreStatus{{Address: "store", Replica: 2, Problem: "dial tcp", IsUnreachable: true}}}
+		warnings := NewReport(Observation{HasQuorum: true, Status: status, AggregatorAddresses: []string{"store"}}).Warnings
+		require.Len(t, warnings, 1)
+		require.Regexp(t, "replica 2.*stop no machine of another replica", warnings[0].Message)
+		require.NotContains(t, warnings[0].Message, "dial tcp")
+	}
+}
+
+func TestWarningNamesTheAggregatorWhoseCertificateExpires(t *testing.T) {
+	status := protocol.Status{Aggregators: []protocol.AggregatorStatus{{Address: "store:7401", Healthy: true, CertificateExpiry: time.Now().AddDate(0, 0, 1)}}}
+	warnings := NewReport(Observation{HasQuorum: true, Status: status, Time: time.Now()}).Warnings
+	require.Len(t, warnings, 1)
+	require.Contains(t, warnings[0].Message, "the certificate of aggregator store:7401")
 }

@@ -69,8 +69,12 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 		notes = append(notes, "needs a new invitation after the restore")
 	case member.State == protocol.MemberInvited:
 		notes = append(notes, "invitation "+describeExpiry(member.InvitationExpiry, now))
-	case member.Away:
+	case member.Away && member.State != protocol.MemberActive:
+		notes = append(notes, `away: "`+member.WithdrawalReason+`"`)
+	case member.Away && member.WithdrawalReason == protocol.ReasonOutsideWindows:
 		notes = append(notes, `returns by itself: "`+member.WithdrawalReason+`"`)
+	case member.Away:
+		notes = append(notes, `returns once its trainer runs again: "`+member.WithdrawalReason+`"`)
 	case member.Withdrawn:
 		notes = append(notes, `withdrew from the run: "`+member.WithdrawalReason+`"`)
 	case member.OutOfContact:
@@ -108,7 +112,7 @@ func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 }
 
 func (r *Report) checkMembers() {
-	var expired, screened, suspended, late []string
+	var expired, screened, suspended, late, misconfigured []string
 	var requiredLinks []float64
 	run, _ := r.GetSelectedRun()
 	isPaused := run.State == protocol.RunPaused // Nobody then has a weight.
@@ -118,6 +122,8 @@ func (r *Report) checkMembers() {
 			expired = append(expired, member.Name)
 		case member.State == protocol.MemberSuspended:
 			suspended = append(suspended, member.Name)
+		case member.IdleReason == protocol.ReasonInvalidConfiguration && !member.IsOutsideRun:
+			misconfigured = append(misconfigured, member.Name)
 		case isTooLate(member):
 			if late = append(late, member.Name); member.RequiredLinkMbit > 0 {
 				requiredLinks = append(requiredLinks, member.RequiredLinkMbit)
@@ -134,6 +140,10 @@ func (r *Report) checkMembers() {
 		}
 		r.addWarning("member_late", SeverityWarning, "no update of %s has arrived in time for %d or more rounds; "+
 			"to include a slow member, %s with `sparsemerge run update`", formatNames(late), protocol.LateMemberThreshold, remedy)
+	}
+	if len(misconfigured) > 0 {
+		r.addWarning("member_misconfigured", SeverityWarning, "member.toml or another policy file of %s is invalid, so nothing is trained or sent there; "+
+			"`sparsemerge member status` on the member's machine names the error", formatNames(misconfigured))
 	}
 	if len(screened) > 0 {
 		r.addWarning("member_screened", SeverityWarning, "screening has limited the weight of %s; `sparsemerge audit --member NAME` has the reason, "+

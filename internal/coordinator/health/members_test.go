@@ -2,6 +2,7 @@ package health
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,5 +29,16 @@ func TestReconnectingMemberIsNotReportedAsIdle(t *testing.T) {
 		member := protocol.MemberStatus{State: protocol.MemberActive, Weight: 1, Readiness: protocol.ReadinessIdle, IsPresent: isPresent}
 		status := protocol.Status{Runs: []protocol.RunStatus{run}, Members: []protocol.MemberStatus{member}}
 		require.Len(t, NewReport(Observation{HasQuorum: true, Status: status}).Warnings, expectedCount)
+	}
+}
+
+func TestOnlyAnActiveMemberOutsideItsWindowsReturnsByItself(t *testing.T) {
+	for expected, member := range map[string]protocol.MemberStatus{
+		"returns by itself:":                   {State: protocol.MemberActive, WithdrawalReason: protocol.ReasonOutsideWindows},
+		"returns once its trainer runs again:": {State: protocol.MemberActive, WithdrawalReason: "its trainer has failed"},
+		"away:":                                {State: protocol.MemberSuspended, WithdrawalReason: protocol.ReasonOutsideWindows},
+	} {
+		member.Withdrawn, member.Away = true, true
+		require.Contains(t, AnnotateMembers([]protocol.MemberStatus{member}, time.Time{})[0].Note, expected)
 	}
 }

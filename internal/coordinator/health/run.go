@@ -12,7 +12,31 @@ import (
 // trainerStartSeconds is how long a round may lack trainers without a warning, if the previous round had its quorum.
 const trainerStartSeconds = 15
 
+// overdueSeconds is how long a round may outlast its deadline, or stay closed and unpublished, without a warning.
+const overdueSeconds = 60
+
+func (r *Report) checkOverdueRound(run protocol.RunStatus) {
+	round := run.Round
+	if round == nil {
+		return
+	}
+	condition, limit := "unpublished %.0f s after it closed", float64(overdueSeconds)
+	lateSeconds := round.ElapsedSeconds
+	if round.Open {
+		condition, lateSeconds = "open %.0f s after its deadline", lateSeconds-round.Descriptor.DeadlineSeconds
+	} else if run.LastMerge != nil {
+		limit += 2 * run.LastMerge.MergeSeconds
+	}
+	if lateSeconds > limit {
+		r.addWarning("round_overdue", SeverityCritical, "round %d of run %s is still "+condition+"; if no other warning has the cause, the leader's log does",
+			round.Descriptor.Round, formatNames([]string{run.Name}), lateSeconds)
+	}
+}
+
 func (r *Report) checkRun() {
+	for _, run := range r.ListRuns() {
+		r.checkOverdueRound(run)
+	}
 	for _, other := range r.OtherRuns {
 		if regression := other.LossRegression; regression != nil && other.State == protocol.RunPaused && regression.CausedPause {
 			r.addWarning("other_run_paused", SeverityWarning, "run %s has paused itself; see `sparsemerge status --run %s`", formatNames([]string{other.Name}), other.ID)

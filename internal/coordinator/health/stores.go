@@ -1,13 +1,41 @@
 package health
 
 import (
+	"fmt"
 	"slices"
 
 	"sparsemerge/internal/format/protocol"
 )
 
+// describeLostStore returns the end of the warning about the aggregator at address, which is empty unless it is a store with a problem.
+func (r *Report) describeLostStore(address string) string {
+	for _, store := range r.Stores {
+		if store.Address == address && store.Problem != "" && !store.IsDrained {
+			return fmt.Sprintf(". It is a store of replica %d; stop no machine of another replica", store.Replica)
+		}
+	}
+	return ""
+}
+
+// checkStoreLinks gives one warning for all blocked links, because one firewall rule usually causes them.
+func (r *Report) checkStoreLinks() {
+	var links []string
+	for _, store := range r.Stores {
+		for _, peer := range store.UnreachablePeers {
+			if slices.ContainsFunc(r.Stores, func(other protocol.StoreStatus) bool { return other.Name == peer && !other.IsUnreachable }) {
+				links = append(links, store.Name+" to "+peer)
+			}
+		}
+	}
+	if len(links) > 0 {
+		r.addWarning("store_links_blocked", SeverityWarning,
+			"links between stores fail, which delays every merge and prevents copies: %s; check the firewalls and proxies between them", formatNames(links))
+	}
+}
+
 // checkStores omits the problem of a store whose process already has a warning.
 func (r *Report) checkStores() {
+	r.checkStoreLinks()
 	for _, store := range r.Stores {
 		hasWarning := slices.ContainsFunc(r.Replicas, func(replica protocol.ReplicaStatus) bool {
 			return replica.Address == store.Address && (replica.Error != "" || replica.DiskError != "" || replica.Recovering || len(replica.UnreachableFrom) > 0)
@@ -19,6 +47,9 @@ func (r *Report) checkStores() {
 			r.addWarning("store_draining", SeverityWarning, "the other stores of replica %d are fetching the payloads of %s; keep it running", store.Replica, store.Name)
 		case store.IsLeaving && store.Problem == "" && !protocol.IsCoordinatorName(store.Name):
 			r.addWarning("store_leaving", SeverityWarning, "%s takes no payloads, because its removal is unfinished; repeat `sparsemerge cluster remove-aggregator`", store.Name)
+		case store.IsUnreachable && !store.IsLeaving && !hasWarning:
+			r.addWarning("store_incomplete", SeverityWarning, "the store of %s at %s does not answer, and does not count for replica %d; "+
+				"restart it or check its firewall, and stop no machine of another replica", store.Name, store.Address, store.Replica)
 		case store.Problem != "" && !store.IsLeaving && !hasWarning:
 			r.addWarning("store_incomplete", SeverityWarning, "the store of %s does not count for replica %d (%s); stop no machine of another replica",
 				store.Name, store.Replica, escapeBackticks(store.Problem))

@@ -154,6 +154,7 @@ func (r *registry) listHealth(timeout time.Duration) []protocol.AggregatorStatus
 		problem := record.getProblem(timeout)
 		list = append(list, protocol.AggregatorStatus{
 			Address: record.heartbeat.Address, Healthy: problem == "", Problem: problem, SilenceSeconds: time.Since(record.lastHeartbeat).Seconds(),
+			CertificateExpiry: record.heartbeat.CertificateExpiry,
 		})
 	}
 	slices.SortFunc(list, func(left, right protocol.AggregatorStatus) int { return cmp.Compare(left.Address, right.Address) })

@@ -24,7 +24,7 @@ func (s *Supervisor) ListStatus(ctx context.Context) []protocol.StoreStatus {
 			response, err := s.config.Exchange(ctx, listed.Address, listed.Name, placement.Assignment{})
 			status := protocol.StoreStatus{
 				Name: listed.Name, Address: listed.Address, Replica: listed.Replica, IsLeaving: listed.IsLeaving, IsDrained: listed.IsDrained,
-				IsAbandoned: listed.IsAbandoned, StoreUsage: response.StoreUsage,
+				IsAbandoned: listed.IsAbandoned, StoreUsage: response.StoreUsage, IsUnreachable: err != nil, UnreachablePeers: response.UnreachablePeers,
 			}
 			switch {
 			case err != nil:

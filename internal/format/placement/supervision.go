@@ -28,6 +28,8 @@ type Report struct {
 	protocol.StoreUsage
 	// ReachedStoreCount, for a coordinator, counts the aggregators' stores from which it receives heartbeats.
 	ReachedStoreCount int `json:"reached_store_count,omitzero"`
+	// UnreachablePeers is that of protocol.StoreStatus.
+	UnreachablePeers []string `json:"unreachable_peers,omitempty"`
 	// Leases are the rounds that a backup through this coordinator still needs.
 	Leases []RoundRange `json:"leases,omitempty"`
 }

@@ -158,6 +158,12 @@ const ParameterReadiness = "readiness"
 // from the end of training to the end of an upload.
 const ParameterLeadSeconds = "lead_seconds"
 
+// The idle and withdrawal reasons that the operator's status recognizes.
+const (
+	ReasonOutsideWindows       = "it is outside its training windows"
+	ReasonInvalidConfiguration = "its member.toml or another file of its policy is invalid"
+)
+
 // ParameterIdleReason is the optional query parameter of RouteView by which a member tells the operator why it does not
 // train, in at most MaximumIdleReasonSize bytes without control characters.
 const (

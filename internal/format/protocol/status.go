@@ -180,7 +180,7 @@ type MemberStatus struct {
 	// Withdrawn is true if the member has left the run.
 	Withdrawn        bool   `json:"withdrawn,omitempty"`
 	WithdrawalReason string `json:"withdrawal_reason,omitempty"`
-	// Away is true with Withdrawn if the member has announced an ordinary absence, from which it returns by itself.
+	// Away is true with Withdrawn if the member has announced an ordinary absence, which ends once it trains again.
 	Away bool `json:"away,omitempty"`
 	// Declining is true with Withdrawn if the withdrawal is temporary.
 	Declining bool `json:"declining,omitempty"`
@@ -270,6 +270,8 @@ type AggregatorStatus struct {
 	MissingAt []uint64 `json:"missing_at,omitempty"`
 	// SilenceSeconds is the age of the aggregator's last heartbeat at the reporting coordinator.
 	SilenceSeconds float64 `json:"silence_seconds,omitempty"`
+	// CertificateExpiry is that of the last heartbeat.
+	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 }
 
 // ReplicaReport is what one replica knows without a quorum.

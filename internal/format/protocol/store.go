@@ -29,4 +29,8 @@ type StoreStatus struct {
 	StoreUsage
 	// Problem says why the store does not count as a complete copy of its share, or is empty.
 	Problem string `json:"problem,omitempty"`
+	// IsUnreachable is true if Problem is the error of the request to the store.
+	IsUnreachable bool `json:"is_unreachable,omitzero"`
+	// UnreachablePeers are the names of the available stores that this one cannot reach.
+	UnreachablePeers []string `json:"unreachable_peers,omitempty"`
 }

@@ -31,6 +31,8 @@ type Heartbeat struct {
 	Instance string `json:"instance"`
 	// LinkMbit is the capacity of the aggregator's cache.
 	LinkMbit float64 `json:"link_mbit,omitzero"`
+	// CertificateExpiry is that of the aggregator's current certificate. An open connection keeps an earlier one.
+	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 	// CacheState is from this coordinator's last reply. The aggregator has applied it.
 	CacheState
 }

@@ -25,6 +25,7 @@ export function getLossLabel(run) {
 }
 
 // drawChart draws points, each with a position, a value and a title, and optionally a kind and a label, into element id.
+// The line omits the points with isProvisional, unless there are no others.
 export function drawChart(id, description, points, lastPosition) {
   const { width, height } = document.getElementById(id).getBoundingClientRect();
   const values = points.map((point) => point.value);
@@ -42,8 +43,9 @@ export function drawChart(id, description, points, lastPosition) {
     ]),
     ...positionTicks.map((tick) => createShape("text", { x: getX(tick), y: height - 5, "text-anchor": "middle" }, tick)),
   ];
-  const line = points.map((point) => `${getX(point.position)},${getY(point.value)}`).join(" ");
-  const area = `${getX(points[0].position)},${bottom} ${line} ${getX(points.at(-1).position)},${bottom}`;
+  const linePoints = points.every((point) => point.isProvisional) ? points : points.filter((point) => !point.isProvisional);
+  const line = linePoints.map((point) => `${getX(point.position)},${getY(point.value)}`).join(" ");
+  const area = `${getX(linePoints[0].position)},${bottom} ${line} ${getX(linePoints.at(-1).position)},${bottom}`;
   const markers = points.flatMap(({ position, value, title, kind = "", label }) => {
     if (!label && points.length > maximumMarkerCount) return [];
     const [x, y] = [getX(position), getY(value)];
@@ -59,7 +61,7 @@ export function drawChart(id, description, points, lastPosition) {
 function renderMemberLoss(run) {
   document.getElementById("loss-label").textContent = getLossLabel(run);
   const points = (run?.losses ?? []).map(({ version, loss, representative, report_count: reportCount }) => ({
-    position: version, value: loss, title: `Version ${version}: ${loss.toFixed(4)}, from ${reportCount} members`,
+    position: version, value: loss, isProvisional: !representative, title: `Version ${version}: ${loss.toFixed(4)}, from ${reportCount} members`,
     ...(version === run.best_version ? { kind: "best", label: `best: version ${version}` } : { kind: representative ? "" : "provisional" }),
   }));
   if (points.length === 0) updateContent("loss", createPlaceholder("No member has reported a loss yet."));

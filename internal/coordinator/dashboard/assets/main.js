@@ -62,12 +62,13 @@ function renderOverdueReport() {
   if (main.className === "") renderFailure("No answer", "The status is overdue: the coordinators, or the connection to `sparsemerge dashboard`, do not answer.");
 }
 
-// fetchReport returns either a report or the message of the failure.
+// fetchReport returns either a report or the message of the failure, which may have its own label.
 async function fetchReport() {
   try {
     const response = await fetch(`report.json${location.search}`, { signal: AbortSignal.timeout(timeoutMilliseconds) });
     const isReport = response.headers.get("Content-Type") === "application/json";
-    return isReport ? { report: await response.json() } : { failure: await response.text() };
+    if (isReport) return { report: await response.json() };
+    return { failure: await response.text(), label: response.status === 404 ? "Unknown run" : undefined };
   } catch {
     return { failure: "The command `sparsemerge dashboard` does not answer; restore the tunnel to it, or start it again and open the URL that it prints. Retrying." };
   }
@@ -75,11 +76,11 @@ async function fetchReport() {
 
 async function pollReport() {
   const overdueTimer = setTimeout(renderOverdueReport, overdueMilliseconds);
-  const { report, failure } = await fetchReport();
+  const { report, failure, label = "Disconnected" } = await fetchReport();
   clearTimeout(overdueTimer);
   setTimeout(pollReport, pollMilliseconds);
   if (report) renderReport(report);
-  else renderFailure("Disconnected", failure);
+  else renderFailure(label, failure);
 }
 
 window.addEventListener("resize", () => run && renderCharts());

@@ -50,7 +50,8 @@ let rowLimit = rowBatchSize;
 function compareMembers(left, right) {
   const [leftKey, rightKey] = [left, right].map(order.column.getKey);
   const result = typeof leftKey === "string" ? collator.compare(leftKey, rightKey) : (leftKey > rightKey) - (leftKey < rightKey);
-  return order.direction * result || left.id - right.id;
+  // The members outside the run come last in every order.
+  return Boolean(left.is_outside_run) - Boolean(right.is_outside_run) || order.direction * result || left.id - right.id;
 }
 
 function sortMembers() {

@@ -29,7 +29,7 @@ function createResultTile(run) {
     ...(run.is_result_inherited ? ["unverified: selected by an earlier release"] : []),
     ...(run.is_result_public ? ["unverified: chosen on public text"] : []),
   ];
-  return notes.length > 0 ? createTile("Result", `Version ${run.result_version}`, notes.join("; ")) : [];
+  return createTile("Result", `Version ${run.result_version}`, notes.join("; ") || "the last version");
 }
 
 function createLossTile(run) {
@@ -39,6 +39,16 @@ function createLossTile(run) {
   const describeReports = (point) => `${point.report_count} reported${point.representative ? "" : ", fewer than half of the members"}`;
   const detail = `${describeReports(current)}; from ${first.loss.toFixed(4)} at version ${first.version} (${describeReports(first)})`;
   return createTile(`${getLossLabel(run)} at version ${current.version}`, current.loss.toFixed(4), detail);
+}
+
+function describeMembers(run, members) {
+  const included = members.filter((member) => !member.is_outside_run);
+  const kinds = included.map((member) => (member.out_of_contact ? "out of contact" : member.display_state));
+  const counts = ["away", "withdrawn", "suspended", "out of contact"].flatMap((kind) => {
+    const count = kinds.filter((other) => other === kind).length;
+    return count ? [`${formatCount(count)} ${kind}`] : [];
+  });
+  return [`of ${formatCount(included.length)} ${run?.members ? "in the run" : "invited"}`, ...counts].join("; ");
 }
 
 function createPrivacyBadge({ privacy }) {
@@ -55,7 +65,6 @@ export function renderSummary(run, members) {
   updateContent("run-name", run?.name ?? "No run");
   updateContent("run-state", run ? [createBadge(runTones[run.state] ?? "neutral", run.state), " ", createPrivacyBadge(run.settings), ...(run.experiment ? [" ", createBadge("neutral", "experiment")] : [])] : []);
   const activeCount = members.filter((member) => member.display_state === "active").length;
-  const outOfContactCount = members.filter((member) => member.out_of_contact).length;
   const merge = run?.last_merge;
   const missing = ["–", run?.trained_round_count ? "the last round was empty" : "no merged round yet"];
   updateContent(
@@ -63,7 +72,7 @@ export function renderSummary(run, members) {
     createTile("Version", ...(run ? [run.version, describeProgress(run)] : ["–", "no run yet"])),
     createResultTile(run),
     createLossTile(run),
-    createTile("Active members", formatCount(activeCount), outOfContactCount ? `${outOfContactCount} out of contact` : `of ${formatCount(members.length)} invited`),
+    createTile("Active members", formatCount(activeCount), describeMembers(run, members)),
     createTile("Largest upload", ...(merge
       ? [formatBytes(merge.upload_bytes_max), `${formatCount(Math.floor((4 * run.parameter_count) / merge.upload_bytes_max))}× smaller than float32`] : missing)),
     createTile("Version download", ...(merge
@@ -74,6 +83,7 @@ export function renderSummary(run, members) {
 }
 
 function classifyMember(member, roundNumber) {
+  if (member.is_outside_run) return "not in the run";
   if (member.last_saved_round === roundNumber) return "saved";
   if (member.display_state !== "active") return member.display_state;
   return member.out_of_contact ? "out of contact" : "not saved";
@@ -102,7 +112,7 @@ export function renderRound(run, members) {
   }
   const { descriptor, open: isOpen, saved_count: savedCount, elapsed_seconds: elapsedSeconds } = run.round;
   const elapsedFraction = isOpen ? elapsedSeconds / descriptor.deadline_seconds : 1;
-  const progress = run.round.pending_count
+  const progress = run.round.pending_count && savedCount === 0
     ? `${run.round.pending_count} pending; ${run.round.descriptor.minimum_updates} needed to save any`
     : `${formatCount(savedCount)} of ${formatCount(descriptor.quorum_count)} saved`;
   const quorumShare = formatPercent(descriptor.quorum_count / descriptor.roster_count);
