@@ -59,10 +59,11 @@ test-python: setup
 	$(VENV)/bin/pytest --numprocesses=$(TEST_PARALLELISM)
 
 # The Python tests with the oldest release of each dependency that pyproject.toml admits. The slowest files are left out.
+# Only this environment has pandas, which changes what pyarrow returns, so the readers are tested with and without it.
 test-lowest: export UV_NATIVE_TLS := 1
 test-lowest: setup
 	$(VENV)/bin/uv venv --quiet --clear --python $(VENV)/bin/python bin/lowest
-	$(VENV)/bin/uv pip install --quiet --python bin/lowest --resolution lowest-direct --editable ".[parquet,pseudonyms,quantization,s3]"
+	$(VENV)/bin/uv pip install --quiet --python bin/lowest --resolution lowest-direct --editable ".[parquet,pseudonyms,quantization,s3]" "pandas>=2.2"
 	$(VENV)/bin/uv pip install --quiet --python bin/lowest cryptography pytest pytest-xdist python-docx
 	bin/lowest/bin/pytest --numprocesses=$(TEST_PARALLELISM) \
 		$(addprefix --ignore=python/tests/test_,installation.py simulation.py sweep.py status_page.py)
