@@ -114,11 +114,12 @@ func (s *Supervisor) SuperviseStores(ctx context.Context, isLeader bool) error {
 	directory := s.GetDirectory()
 	observation, isComplete := s.observeStores(ctx, directory, listAddresses(directory, nodes))
 	observation.ReplicaCount, observation.Successors = s.config.CountReplicas(), successors
-	if !isComplete || !isCutOff(observation) {
+	switch {
+	case !isComplete || !isCutOff(observation):
 		s.isolationTime = time.Time{}
-	} else if s.isolationTime.IsZero() {
+	case s.isolationTime.IsZero():
 		s.isolationTime = time.Now()
-	} else if time.Since(s.isolationTime) > isolationTimeout && time.Since(s.resignationTime) > resignationInterval {
+	case time.Since(s.isolationTime) > isolationTimeout && time.Since(s.resignationTime) > resignationInterval:
 		s.resignationTime = time.Now()
 		s.config.Logger.Warn("transferring the leadership, because only other coordinators reach the stores")
 		return s.config.TransferLeadership(ctx)
