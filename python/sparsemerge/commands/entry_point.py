@@ -3,6 +3,7 @@
 import argparse
 import errno
 import logging
+import os
 import signal
 import sys
 from collections.abc import Callable
@@ -20,7 +21,11 @@ FULL_DISK_ADVICE = "free space on the disk of the member directory, of the outpu
 
 
 def run_entry_point(function: Callable[[], None]) -> None:
-    """Runs a command with its log on stderr. SIGTERM ends it as Ctrl-C does, so that its child processes stop."""
+    """Runs a command with its log on stderr. SIGTERM ends it as Ctrl-C does, so that its child processes stop.
+
+    Only the owner can read the files that it creates, because they hold contracts or weights that can reproduce them.
+    """
+    os.umask(0o077)
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S")
     logging.getLogger("sparsemerge").setLevel(logging.INFO)
     transformers.logging.set_verbosity_error()

@@ -119,7 +119,6 @@ def add_hardware_arguments(parser: argparse.ArgumentParser) -> None:
 def run_trainer() -> None:
     """Runs the trainer that the command line describes."""
     arguments = create_parser().parse_args()
-    os.umask(0o077)
     is_scan = arguments.scan_only or arguments.print_text
     if is_scan and (arguments.epsilon is not None or arguments.no_epsilon):
         raise SparsemergeError("a scan does not store --epsilon or --no-epsilon; pass it when you start training")
