@@ -157,32 +157,34 @@ class Member:
                 need no update then leave their change to the next submission, which saves the agent's disk writes.
         """
         self._model_changes.close()
-        if privacy:
-            self._agent.reserve_budget()
-            privacy.store_budget(self.directory)
-        current_run, self._agent.monitor = self.get_run(), monitor
-        if run and run.run_id != current_run.run_id:
-            raise RunReplacedBeforeTrainingError
-        run = current_run
-        if not privacy:
-            check_training_without_privacy(run, self.get_status())
-        specification = _read_specification(run)
-        layout = check_model(model, tokenizer, objective, specification)
-        settings = TrainerSettings.from_specification(specification)
-        probe_tokens = settings.probe_tokens or create_probe_tokens(model, tokenizer, settings.sequence_length)
-        public_tokens = probe_tokens
-        if privacy and probe_tokens and tokenizer is not None:  # The probes are too short to rank close versions.
-            public_tokens = encode_packaged_text(model, tokenizer, settings.sequence_length).tolist()
-        keep_quantized_layers_differentiable(model)
-        check_precision(model, settings.probe_tokens)
-        while (task := self._agent.wait_for_task()).run_id == run.run_id:
-            with contextlib.suppress(FileNotFoundError):  # The agent deletes the map of a run that has been replaced.
-                map_path = task.coordinate_map_path
-                self.coordinate_map = CoordinateMap.read_file(map_path, layout) if map_path else None
-                break
-        else:
-            raise RunReplacedBeforeTrainingError
         with contextlib.ExitStack() as self._model_changes:
+            if privacy:
+                self._model_changes.enter_context(self._agent.reserve_budget())
+                privacy.store_budget(self.directory)
+            current_run, self._agent.monitor = self.get_run(), monitor
+            if run and run.run_id != current_run.run_id:
+                raise RunReplacedBeforeTrainingError
+            run = current_run
+            if not privacy:
+                check_training_without_privacy(run, self.get_status())
+            specification = _read_specification(run)
+            layout = check_model(model, tokenizer, objective, specification)
+            settings = TrainerSettings.from_specification(specification)
+            probe_tokens = settings.probe_tokens or create_probe_tokens(model, tokenizer, settings.sequence_length)
+            public_tokens = probe_tokens
+            if privacy and probe_tokens and tokenizer is not None:  # The probes are too short to rank close versions.
+                public_tokens = encode_packaged_text(model, tokenizer, settings.sequence_length).tolist()
+            keep_quantized_layers_differentiable(model)
+            check_precision(model, settings.probe_tokens)
+            while (task := self._agent.wait_for_task()).run_id == run.run_id:
+                with contextlib.suppress(
+                    FileNotFoundError
+                ):  # The agent deletes the map of a run that has been replaced.
+                    map_path = task.coordinate_map_path
+                    self.coordinate_map = CoordinateMap.read_file(map_path, layout) if map_path else None
+                    break
+            else:
+                raise RunReplacedBeforeTrainingError
             master_weights = MasterWeights(model, layout.tensors)
             self._model_changes.enter_context(master_weights.store_in_float32())
             if self.coordinate_map:

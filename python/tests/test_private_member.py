@@ -449,3 +449,23 @@ def test_two_runs_share_one_budget_and_spend_it_in_turn(consortium, adapter_dire
     assert [entry.step_count > 0 for entry in ledger.runs.values()] == [True, True]
     assert ledger.compute_spent_epsilon() == pytest.approx(3, abs=1e-3)
     assert ledger.compute_spent_epsilon() <= 3
+
+
+def test_idle_member_does_not_keep_an_experiment_from_the_budget(
+    consortium, base_directory, adapter_directory, train_privately
+):
+    directory, model = consortium.enroll_member("firm"), create_model(base_directory)
+    consortium.create_run(adapter_directory, rounds=2, **PRIVATE_RUN)
+    privacy = sparsemerge.PrivateTraining(
+        torch.optim.AdamW(model.parameters()),
+        torch.randint(50, (40, 3, 1, 16)),
+        lambda tokens: model(tokens, labels=tokens).loss,
+        batch_size=2,
+    )
+    with sparsemerge.Member(directory) as member:
+        for current_round in member.iterate_rounds(model, privacy=privacy):
+            for _ in current_round.iterate_steps():
+                privacy.run_step(current_round.learning_rate)
+        consortium.create_run(adapter_directory, "--experiment=trial", rounds=2, **PRIVATE_RUN)
+        train_privately(directory, experiment="trial")
+    assert consortium.run_command("member", "status", "--directory=firm", "--run=trial")["saved_count"] == 2

@@ -5,11 +5,9 @@ import functools
 import itertools
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
-
-from filelock import BaseFileLock
 
 from sparsemerge.agent.client import AgentClient, ObsoleteTaskError, Run, Task
 from sparsemerge.agent.connection import AgentConnection
@@ -55,7 +53,6 @@ class SharedAgent:
         self._client = AgentClient(member_directory, experiment)
         self._connection: AgentConnection | None = None
         self._barrier = SendBarrier(self._client.run_directory)
-        self._ledger_lock: BaseFileLock | None = None
         self.monitor: ContractMonitor | None = None
         self._final_reports: list[Callable[[], None]] = []
         self._is_undecided = False
@@ -66,16 +63,17 @@ class SharedAgent:
         if self._connection:
             self._connection.close(cause)
         self._barrier.release()
-        if self._ledger_lock:
-            self._ledger_lock.release()
 
-    def reserve_budget(self) -> None:
-        """Keeps the trainers of other runs from the privacy ledger until close."""
+    @contextlib.contextmanager
+    def reserve_budget(self) -> Iterator[None]:
+        """Keeps the trainers of other runs from the privacy ledger."""
+        with contextlib.ExitStack() as stack:
 
-        def acquire_lock() -> None:
-            self._ledger_lock = self._ledger_lock or lock_ledger(self._client.member_directory)
+            def acquire_lock() -> None:
+                stack.callback(lock_ledger(self._client.member_directory).release)
 
-        run_on_main(acquire_lock)
+            run_on_main(acquire_lock)
+            yield
 
     def check_contracts(self) -> None:
         """Calls the monitor's method of this name."""
