@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"sparsemerge/internal/coordinator/health"
-	"sparsemerge/internal/format/adapter"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator"
 )
@@ -95,7 +94,7 @@ func newRunCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		initial, err := adapter.ReadVersion(*directory)
+		initial, err := operator.ReadInitialAdapter(*directory)
 		if err != nil {
 			return err
 		}

@@ -236,6 +236,7 @@ func (o *Operator) downloadStart(ctx context.Context, previous protocol.RunID, v
 		return adapter.Version{}, err
 	}
 	initial, err := source.downloadVersion(ctx, version)
+	initial.Specification.SetSourceRun(previous)
 	if err == nil && objective != "" {
 		err = initial.Specification.SetObjective(objective)
 	}

@@ -14,6 +14,8 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 import sparsemerge
 from sparsemerge.agent.binary import stop_process
 from sparsemerge.training.adaptation import adapt_version, train_alone
+from sparsemerge.training.run_record import RunRecord
+from sparsemerge.training.settings import TrainerSettings
 
 
 class QuadraticLearner:
@@ -65,6 +67,7 @@ def test_member_adapts_the_final_version_offline(consortium, base_directory, con
     models = json.loads((output_directory / "report.json").read_text())["models"]
     assert models["adapted"]["loss"] < models["consortium"]["loss"] < models["base"]["loss"]
     assert models["alone"]["loss"] < models["base"]["loss"] - 0.05
+    assert TrainerSettings.read_file(output_directory) == TrainerSettings.read_file(member_directory / "adapter")
     assert (output_directory / "report.png").read_bytes().startswith(b"\x89PNG")
     assert all(path.stat().st_mode & 0o077 == 0 for path in output_directory.iterdir())
 
@@ -76,3 +79,29 @@ def test_member_adapts_the_final_version_offline(consortium, base_directory, con
         return model(tokens, labels=tokens).loss.item()
 
     assert compute_loss(output_directory) < compute_loss(member_directory / "adapter")
+
+
+def test_training_alone_covers_the_runs_that_led_to_the_result(
+    consortium, base_directory, contracts_directory, tmp_path
+):
+    tokenizer, model = AutoTokenizer.from_pretrained(base_directory), create_model(base_directory)
+    sparsemerge.save_initial_adapter(model, tokenizer, tmp_path / "initial", sequence_length=32)
+    member_directory = consortium.enroll_member("firm")
+
+    def train_run(*flags):
+        assert consortium.start_trainer("firm", contracts_directory, *flags).wait(TIMEOUT_SECONDS) == 0
+        return RunRecord.read_file(member_directory / ("experiments/trial/adapter" if flags else "adapter"))
+
+    consortium.create_run(tmp_path / "initial", "--experiment=trial", rounds=3, local_steps=8)
+    step_count = train_run("--run=trial").step_count
+    consortium.create_run(consortium.export_adapter("--run=trial"), rounds=1, local_steps=2)
+    step_count += train_run().step_count
+    consortium.run_command("run", "continue", "--rounds=1")
+    step_count += train_run().step_count
+    command = ["sparsemerge-adapt", "--data", contracts_directory, "--directory=firm", "--output-directory=adapted"]
+    assert consortium.start_process("adapt", *command).wait(TIMEOUT_SECONDS) == 0
+
+    models = json.loads((consortium.directory / "adapted" / "report.json").read_text())["models"]
+    assert models["alone"]["step_count"] > models["consortium"]["step_count"] == step_count
+    consortium.create_run(tmp_path / "initial", rounds=1, local_steps=2)
+    assert train_run().earlier_step_count == 0

@@ -22,7 +22,6 @@ def test_repeated_delivery_keeps_the_step_count(tmp_path: Path) -> None:
 def test_comparison_is_refused_without_a_step_count(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     (tmp_path / "adapter").mkdir()
     RunRecord("run", 2).write_file(tmp_path / "adapter")
-    monkeypatch.setattr("os.umask", lambda mask: mask)
     monkeypatch.setattr(sys, "argv", ["sparsemerge-adapt", f"--data={tmp_path / 'data'}", f"--directory={tmp_path}"])
     with pytest.raises(SparsemergeError, match="--skip-alone"):
         run_adaptation()

@@ -1,6 +1,7 @@
 """`sparsemerge-evaluate --tasks`."""
 
 import json
+import random
 import sys
 
 import pytest
@@ -10,9 +11,11 @@ from member_runs import start_run
 from tiny_models import create_model
 from transformers import AutoTokenizer
 
+from sparsemerge.commands import evaluate
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.tasks.scoring import TaskEvaluator
 from sparsemerge.tasks.task_file import Task, TaskExample, read_tasks
+from sparsemerge.training.run_record import RunRecord
 
 RECORDS = [
     {"task": "clause $type$", "type": "classification", "prompt": "The tenant shall pay.\nType:", "answer": "rent"},
@@ -37,11 +40,95 @@ def write_records(path, records=RECORDS, encoding="utf-8", newline="\n"):
         ("extraction", [""], "Delaware", 0),
         ("generation", ["a b c d"], "d c b a", 1 / 4),
         ("generation", ["甲方支付租金"], "乙方支付", 3 / 5),
+        ("generation", ["a 30-day term of 1.5 years"], "a 30 day term of 5.1 years", 6 / 7),
+        ("extraction", ["<5%"], ">5%", 1 / 2),
+        ("extraction", ["2027年3月4日"], "2027年4月3日", 1 / 3),
     ],
 )
 def test_answer_has_the_score_of_its_metric(kind, answers, actual, expected):
     example = TaskExample("", "prompt", tuple(answers), ())
     assert Task("name", kind).score_answer(example, actual) == pytest.approx(expected)
+
+
+def score_extraction(actual, expected):
+    return Task("name", "extraction").score_answer(TaskExample("", "prompt", (expected,), ()), actual)
+
+
+@pytest.mark.parametrize(
+    "pair",
+    [
+        "5.1%|1.5%",
+        "15%|1.5%",
+        ".5|5",
+        "$500,100|$100,500",
+        "$9,000,000|$1,000,000",
+        "9 000 000|1 000 000",
+        "1.000,50|50.000,1",
+        "03/04/2027|04/03/2027",
+        "2027-03-04|2027-04-03",
+        "10:30|30:10",
+        "-5|5",
+        "\u22125%|5%",
+        "-$5|$5",
+        "$-5|$5",
+        "$100|€100",
+        "5%|$5",
+        "1.1|1.10",
+        "1.000|1",
+        "1,5|15",
+        "0,500|500",
+        "v1.2|v2.1",
+        "1.5m|5.1m",
+        "10\u201320|20\u201310",
+        "1½|11/2",
+        "五十|十五",
+        "$|€",
+        "✓|✗",
+    ],
+)
+def test_different_values_score_zero(pair):
+    first, second = pair.split("|")
+    assert score_extraction(first, second) == score_extraction(second, first) == 0
+
+
+@pytest.mark.parametrize(
+    "pair",
+    [
+        "1,000|1000",
+        "$1,000.00.|1000",
+        "1 000 000|1,000,000",
+        "1'000|1000",
+        "1,00,000|100000",
+        "1.50%|1.5 %",
+        ".5|0.5",
+        "100 €|€100",
+        "-$5|$-5",
+        "(30)|30",
+        "10\u201320|10-20",
+        "5%-10%|5% - 10%",
+        "\uff11\uff12|12",
+        "_Ohio_|ohio",
+        "§|§",
+    ],
+)
+def test_spellings_of_one_value_score_one(pair):
+    first, second = pair.split("|")
+    assert score_extraction(first, second) == score_extraction(second, first) == 1
+
+
+def test_formatted_numbers_are_equal_only_if_their_values_are():
+    generator = random.Random(0)
+    values = [sign * value for sign in (1, -1) for value in (0.5, 1.5, 5.1, 15, 100.5, 1000, 1500, 100_500, 500_100)]
+    formats = ["{:,.2f}%", "{:.1f}%", "{:,g}%", "{:g}", "{:,g}.", "({:g} %)"]
+    for _ in range(2000):
+        pair = generator.choices(values, k=2)
+        texts = [generator.choice(formats).format(value) for value in pair]
+        assert score_extraction(*texts) == (pair[0] == pair[1]), texts
+
+
+def test_json_number_keeps_its_digits(tmp_path):
+    (tmp_path / "tasks.jsonl").write_text('{"type": "extraction", "prompt": "Section:", "answer": [1.10, 7]}')
+    assert read_tasks(tmp_path / "tasks.jsonl")[0].examples[0].answers == ("1.10", "7")
 
 
 @pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16", "cp1252"])
@@ -114,3 +201,35 @@ def test_operator_and_member_get_the_same_scores_into_the_status(consortium, bas
     assert len(expected) == 3 and status["runs"][-1]["member_tasks"] == sorted(expected, key=lambda item: item["task"])
     assert status["members"][0]["loss_gain"] == pytest.approx(-status["runs"][-1]["current_loss"]["change"])
     assert "ROUGE-L" in consortium.read_log("member")
+
+
+@pytest.mark.parametrize(
+    ("run", "expected_id"),
+    [("", "aa11"), ("trial", "bb22"), ("bb", "bb22"), ("aa33", "aa33"), ("aa", None), ("x", None)],
+)
+def test_report_is_of_the_named_run(tmp_path, monkeypatch, run, expected_id):
+    directories = {"aa11": "adapter", "bb22": "experiments/trial/adapter", "aa33": "adapters/older"}
+    for run_id, name in directories.items():
+        (tmp_path / name).mkdir(parents=True)
+        (tmp_path / name / "adapter_model.safetensors").touch()
+        RunRecord(run_id, 1).write_file(tmp_path / name)
+    calls = []
+    monkeypatch.setattr(evaluate, "use_member_proxy", lambda _: None)
+    monkeypatch.setattr(evaluate, "compare_adapter", lambda directory, *_: calls.append(directory))
+    monkeypatch.setattr(evaluate, "format_comparisons", lambda *_: "")
+    monkeypatch.setattr(evaluate, "report_scores", lambda _, record, __: calls.append(record.run_id))
+    tasks_path = write_records(tmp_path / "tasks.jsonl")
+    monkeypatch.setattr(sys, "argv", ["evaluate", f"--tasks={tasks_path}", f"--report={tmp_path}", f"--run={run}"])
+
+    with pytest.raises(SystemExit if expected_id else SparsemergeError):
+        evaluate.run_evaluation()
+
+    assert calls == ([tmp_path / directories[expected_id], expected_id] if expected_id else [])
+
+
+@pytest.mark.parametrize("flags", ["--adapter=a --run=b", "--adapter=a --plot=b", "--report=a --cluster=b", "--json"])
+def test_flag_without_an_effect_is_refused(monkeypatch, capsys, flags):
+    monkeypatch.setattr(sys, "argv", ["evaluate", "--tasks=absent.jsonl", *flags.split()])
+    with pytest.raises(SystemExit):
+        evaluate.run_evaluation()
+    assert flags.split()[-1].partition("=")[0] in capsys.readouterr().err.splitlines()[-1]

@@ -1,6 +1,10 @@
 package protocol
 
-import "encoding/json"
+import (
+	"encoding/json"
+
+	"sparsemerge/internal/format/digest"
+)
 
 // Tensor describes one tensor of the adapter.
 type Tensor struct {
@@ -37,6 +41,13 @@ type Specification struct {
 	CoordinateMap BlobReference `json:"coordinate_map,omitzero"`
 	// CoordinateMapHead is the part of that file before its preconditioner. It is zero if there is none.
 	CoordinateMapHead BlobReference `json:"coordinate_map_head,omitzero"`
+	// SourceRunDigest identifies the run of which version 0 is a version, but only to those who know that run's id.
+	SourceRunDigest digest.Digest `json:"source_run_digest,omitzero"`
+}
+
+// SetSourceRun sets SourceRunDigest to the SHA-256 of the text of run.
+func (s *Specification) SetSourceRun(run RunID) {
+	s.SourceRunDigest = digest.ComputeSHA256([]byte(run.String()))
 }
 
 // HasCoordinateMap reports whether the run's vector differs from the PEFT adapter's values.

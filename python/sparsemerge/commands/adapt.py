@@ -1,7 +1,6 @@
 """`sparsemerge-adapt`: adapts a run's final version to a member's contracts, and reports what joining gained."""
 
 import argparse
-import os
 from pathlib import Path
 
 from sparsemerge.agent.proxy import use_member_proxy
@@ -44,7 +43,6 @@ def create_parser() -> argparse.ArgumentParser:
 def run_adaptation() -> None:
     """Runs the adaptation that the command line describes."""
     arguments = create_parser().parse_args()
-    os.umask(0o077)
     if arguments.scan_only or arguments.print_text:
         run_scan(arguments)
         return
@@ -56,7 +54,7 @@ def run_adaptation() -> None:
         raise SparsemergeError(
             f"{adapter_directory} has no training.json; run sparsemerge-train until the run finishes"
         )
-    if not (record.step_count or record.training_seconds or arguments.skip_alone):
+    if not (record.total_step_count or record.total_training_seconds or arguments.skip_alone):
         raise SparsemergeError(
             f"step_count is 0 in {adapter_directory / 'training.json'}, so the duration of training alone is unknown; "
             "pass --skip-alone to omit that comparison and adapt for one step"

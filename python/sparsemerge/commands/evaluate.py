@@ -29,12 +29,14 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.tasks.adapter_comparison import (
     compare_adapter,
     encode_comparisons,
+    find_member_adapter,
     format_comparisons,
     list_scores,
     report_scores,
 )
-from sparsemerge.tasks.scoring import TaskEvaluator
+from sparsemerge.tasks.scoring import SCORING_VERSION, TaskEvaluator
 from sparsemerge.tasks.task_file import Task, read_tasks
+from sparsemerge.training.base_model import use_base_model
 from sparsemerge.training.contract_training import sample_examples
 from sparsemerge.training.examples import ExampleEncoder
 from sparsemerge.training.language_model import ModelOptions
@@ -69,7 +71,6 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument(
         "--cluster",
         type=Path,
-        default=os.environ.get("SPARSEMERGE_CLUSTER") or "cluster",
         help="cluster directory (default: $SPARSEMERGE_CLUSTER, or cluster)",
     )
     parser.add_argument("--run", default="", help="name or id of the run (default: the production run)")
@@ -109,11 +110,12 @@ class AdapterEvaluator:
             raise SparsemergeError(f"--data has too few records of the run's objective {objective!r} for one sequence")
         logger.info("measuring on %d tokens", sum(example.count_targets() for example in self._examples))
         task_texts = [
-            [task.name, task.type, [dataclasses.astuple(item)[1:] for item in task.examples]] for task in tasks
+            [SCORING_VERSION, task.name, task.type, [dataclasses.astuple(item)[1:] for item in task.examples]]
+            for task in tasks
         ]
         content = json.dumps([item.input_ids for item in self._examples] + task_texts)
         self._sample = hashlib.sha256(content.encode()).hexdigest()
-        with self._trainer.model.disable_adapter():
+        with use_base_model(self._trainer.model):
             self._base_loss = self._trainer.compute_mean_loss(self._examples)
 
     def measure_adapter(self) -> dict[str, Any]:
@@ -178,7 +180,7 @@ def _follow_run(arguments: argparse.Namespace, corpus: Corpus | None, tasks: lis
 
 def _score_saved_adapters(arguments: argparse.Namespace, tasks: list[Task]) -> int:
     """Implements --adapter and --report, and returns the exit code."""
-    directories = arguments.adapter or [arguments.report / "adapter"]
+    directories = arguments.adapter or [find_member_adapter(arguments.report, arguments.run)]
     record = RunRecord.read_file(directories[0]) if arguments.report else None
     if arguments.report and not record:
         raise SparsemergeError(f"{directories[0]} has no training.json; run sparsemerge-train until the run finishes")
@@ -188,6 +190,8 @@ def _score_saved_adapters(arguments: argparse.Namespace, tasks: list[Task]) -> i
         comparisons = compare_adapter(directory, tasks, ModelOptions.from_arguments(arguments))
         table = format_comparisons(directory, tasks, comparisons)
         print(encode_comparisons(directory, comparisons) if arguments.json else table, flush=True)
+    if record and record != RunRecord.read_file(directories[0]):
+        raise SparsemergeError(f"{directories[0]} was replaced while it was scored, so no scores are sent; try again")
     return report_scores(arguments.report, record, comparisons) if record else 0
 
 
@@ -200,6 +204,13 @@ def run_evaluation() -> None:
         parser.error("--adapter and --report need --tasks, and take no --data")
     if not arguments.data and (not arguments.tasks or arguments.scan_only or arguments.print_text):
         parser.error("the argument --data is required, unless only --tasks is scored")
+    if is_saved and (arguments.cluster or arguments.plot or arguments.scan_only or arguments.print_text):
+        parser.error("--adapter and --report take no --cluster, --plot, --scan-only or --print-text")
+    if arguments.adapter and arguments.run:
+        parser.error("--adapter takes no --run; pass the directory of that run's adapter")
+    if arguments.json and not is_saved:
+        parser.error("--json needs --adapter or --report; `sparsemerge status --json` has a run's scores")
+    arguments.cluster = arguments.cluster or Path(os.environ.get("SPARSEMERGE_CLUSTER") or "cluster")
     tasks = read_tasks(arguments.tasks) if arguments.tasks else []
     if is_saved:
         sys.exit(_score_saved_adapters(arguments, tasks))

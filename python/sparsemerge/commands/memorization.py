@@ -20,6 +20,7 @@ from sparsemerge.documents.listing import list_files
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.redaction.memorization import GROUP_LIMITS, complete_probe, sample_probes, summarize_completions
 from sparsemerge.run_directory import get_run_directory
+from sparsemerge.training.base_model import use_base_model
 from sparsemerge.training.language_model import ModelOptions
 from sparsemerge.training.saved_adapter import load_saved_trainer, read_plain_values
 
@@ -70,7 +71,7 @@ def measure_memorization(arguments: argparse.Namespace) -> dict[str, Any]:
         progress = tqdm(probes, description, disable=None, leave=False)
         return [complete_probe(model, tokenizer, probe, settings.sequence_length) for probe in progress]
 
-    with model.disable_adapter():
+    with use_base_model(model):
         base = complete_probes("base model")
     return summarize_completions(probes, base, complete_probes("adapter"))
 

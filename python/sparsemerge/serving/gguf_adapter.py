@@ -5,10 +5,11 @@ from typing import Any
 
 import gguf
 import torch
-from peft import PeftModel, get_peft_model_state_dict
+from peft import PeftModel
 from peft.tuners import lora
 
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.validation import BASE_REWRITING_INITIALIZATIONS
 
 # By `model_type`. Each entry is tested in llama.cpp, because an unknown order of rows would give wrong output silently.
 ARCHITECTURES = {
@@ -37,29 +38,36 @@ def reorder_rows(config: Any, tensor_name: str, tensor: torch.Tensor) -> torch.T
     return tensor.unflatten(0, groups).transpose(1, 2).reshape(tensor.shape)
 
 
-def write_gguf_adapter(model: PeftModel, path: Path) -> None:
-    """Writes the adapter in float32, with each layer's scaling factor in its B matrix."""
+def write_gguf_adapter(model: PeftModel, tensors: dict[str, torch.Tensor], path: Path) -> None:
+    """Writes the saved `tensors` of the adapter in float32, with each layer's scaling factor in its B matrix."""
     config = model.config
     if config.model_type not in ARCHITECTURES:
         raise SparsemergeError(f"model_type is {config.model_type}, expected one of {sorted(ARCHITECTURES)}; {ADVICE}")
     if getattr(model.active_peft_config, "layer_replication", None):
         raise SparsemergeError(f"a GGUF adapter cannot hold layer_replication; {ADVICE}")
+    method = getattr(model.active_peft_config, "init_lora_weights", True)
+    if str(method).lower().startswith(BASE_REWRITING_INITIALIZATIONS):
+        raise SparsemergeError(f"init_lora_weights={method!r} also changes the base weights; {ADVICE}")
     architecture = ARCHITECTURES[config.model_type]
     tensor_names = gguf.get_tensor_name_map(architecture, config.num_hidden_layers)
     writer = gguf.GGUFWriter(path, gguf.MODEL_ARCH_NAMES[architecture])
     writer.add_type(gguf.GGUFType.ADAPTER)
     writer.add_string(gguf.Keys.Adapter.TYPE, "lora")
     writer.add_float32(gguf.Keys.Adapter.LORA_ALPHA, 0)  # llama.cpp then applies no further factor.
-    for key, tensor in get_peft_model_state_dict(model, save_embedding_layers=False).items():
+    for key, tensor in tensors.items():
         layer_name, _, factor = key.partition(".lora_")
         name = tensor_names.get_name(layer_name.removeprefix("base_model.model.")) or ""
         if not name.startswith("blk.") or factor not in ("A.weight", "B.weight"):
             raise SparsemergeError(f"a GGUF adapter holds only LoRA factors of the blocks, not {key}; {ADVICE}")
+        layer: lora.Linear = model.get_submodule(layer_name)
         tensor = tensor.detach().float()
         if factor == "B.weight":
-            layer: lora.Linear = model.get_submodule(layer_name)
             tensor = reorder_rows(config, name, tensor * layer.scaling[model.active_adapter])
         writer.add_tensor(f"{name}.weight.lora_{factor[0].lower()}", tensor.contiguous().numpy())
+    for layer in (module for module in model.modules() if isinstance(module, lora.LoraLayer)):
+        if layer.lora_variant or not isinstance(layer, lora.Linear):
+            variant = layer.lora_variant.get(model.active_adapter, layer)
+            raise SparsemergeError(f"a GGUF adapter holds only plain LoRA, not {type(variant).__name__}; {ADVICE}")
     writer.write_header_to_file()
     writer.write_kv_data_to_file()
     writer.write_tensors_to_file()

@@ -8,11 +8,29 @@ from pathlib import Path
 
 from sparsemerge.agent.binary import find_binary
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.run_directory import EXPERIMENTS_NAME, get_run_directory
 from sparsemerge.tasks.scoring import TaskComparison, TaskEvaluator
 from sparsemerge.tasks.task_file import METRICS, Task
 from sparsemerge.training.language_model import ModelOptions
-from sparsemerge.training.run_record import RunRecord
+from sparsemerge.training.result_directory import ADAPTER_NAME
+from sparsemerge.training.run_record import RunRecord, iterate_member_records
 from sparsemerge.training.saved_adapter import load_saved_trainer, read_plain_values
+
+
+def find_member_adapter(member_directory: Path, run: str) -> Path:
+    """Returns the directory of the member's result of `run`: an experiment, an id's prefix, or "" for production."""
+    if not run or run in (path.name for path in member_directory.glob(f"{EXPERIMENTS_NAME}/*/")):
+        return get_run_directory(member_directory, run) / ADAPTER_NAME
+    directories: dict[str, Path] = {}
+    for directory, record in iterate_member_records(member_directory):
+        if record.run_id.startswith(run) and (directory / "adapter_model.safetensors").is_file():
+            directories.setdefault(record.run_id, directory)
+    if len(directories) != 1:
+        raise SparsemergeError(
+            f"--run {run!r} is no experiment of {member_directory}, and begins the ids of {len(directories)} runs "
+            "whose result it has, expected 1; omit --run for the production run"
+        )
+    return directories.popitem()[1]
 
 
 def compare_adapter(directory: Path, tasks: Sequence[Task], options: ModelOptions) -> list[TaskComparison]:

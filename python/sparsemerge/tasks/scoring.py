@@ -1,26 +1,43 @@
 """Lets a model answer the examples of a task by greedy decoding."""
 
+import contextlib
 import dataclasses
 import functools
+import itertools
+import logging
 import math
 import statistics
 from collections.abc import Sequence
 
-import torch
+import regex
 from peft import PeftModel
-from transformers import PreTrainedTokenizerBase
+from transformers import LogitsProcessorList, PreTrainedTokenizerBase
 
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.tasks.choices import ChoiceConstraint, Choices
 from sparsemerge.tasks.task_file import Task, TaskExample
+from sparsemerge.tasks.words import UNSPACED_CHARACTER
+from sparsemerge.training.base_model import use_base_model
 from sparsemerge.training.chat_rendering import TEMPLATE_ERRORS, ChatRenderer
 from sparsemerge.training.examples import IGNORED_LABEL, Example, encode_text, get_prefix
 from sparsemerge.training.generation import generate_answers, list_end_tokens
 from sparsemerge.training.models import get_position_limit
 from sparsemerge.training.progress_log import ProgressLog
+from sparsemerge.training.settings import list_record_kinds
+
+logger = logging.getLogger(__name__)
 
 BATCH_TOKEN_COUNT = 4096
 # An answer may have this many tokens, plus half as many again as the longest correct answer of its task.
 EXTRA_ANSWER_TOKEN_COUNT = 8
+# Raise it if the same model can get another score, so that a run's stored curve is measured again.
+SCORING_VERSION = 2
+# The characters at the end of a prompt that can affect the tokens of its answer.
+CONTEXT_LENGTH = 32
+# No space follows a line break, an opening bracket or quotation mark, or a script without spaces.
+UNSPACED_PROMPT_END = regex.compile(
+    rf"""(?r)(?:[\n\t\p{{Ps}}\p{{Pi}}\u3000-\u303f\uff00-\uff65]|{UNSPACED_CHARACTER}|[\s:=]["'\p{{Sc}}])\Z"""
+)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -46,10 +63,11 @@ class TaskScorer:
     def __init__(self, task: Task, model: PeftModel, tokenizer: PreTrainedTokenizerBase, uses_template: bool) -> None:
         self.task, self._model, self._tokenizer, self._uses_template = task, model, tokenizer, uses_template
         self._encode_text = functools.partial(encode_text, tokenizer)
-        self._end_tokens = list_end_tokens(model, tokenizer)
+        self._renderer, self._prefix = ChatRenderer(tokenizer), get_prefix(tokenizer)
+        self._responses: dict[str, tuple[list[int], list[int]]] = {}
+        self._end_tokens = list_end_tokens(model, tokenizer) + self._list_turn_end_tokens()
         if not self._end_tokens:
             raise SparsemergeError("--tasks needs a base model with an end-of-text token")
-        self._renderer, self._prefix = ChatRenderer(tokenizer), get_prefix(tokenizer)
         self._prompts = [self._encode_prompt(example) for example in task.examples]
         answers = [(item, text) for item in task.examples for text in item.choices or item.answers]
         self._answer_limit = (
@@ -57,6 +75,8 @@ class TaskScorer:
         )
         # A model without a template does not end its answer, but continues the document.
         self._ends_at_line = not uses_template and not any("\n" in text for _, text in answers)
+        # Otherwise, the answer is the first line with text.
+        self._admits_empty_answer = not all(text for _, text in answers)
         position_limit = get_position_limit(model)
         for example, prompt in zip(task.examples, self._prompts, strict=True):
             if len(prompt) + self._answer_limit > position_limit:
@@ -86,23 +106,20 @@ class TaskScorer:
         return [self.task.score_answer(example, answers[index]) for index, example in enumerate(self.task.examples)]
 
     def _generate_answers(self, indices: Sequence[int]) -> list[str]:
-        prompts, end_token = [self._prompts[index] for index in indices], self._end_tokens[0]
-        width = max(map(len, prompts))
-        examples = [self.task.examples[index] for index in indices]
-        choices = [{(*self._encode_answer(item, text), end_token): text for text in item.choices} for item in examples]
-
-        def list_allowed_tokens(row: int, sequence: torch.Tensor) -> list[int]:
-            start = tuple(sequence[width:].tolist())
-            matches = (choice for choice in choices[row] if choice[: len(start)] == start and choice != start)
-            return sorted({choice[len(start)] for choice in matches}) or [end_token]
-
-        options = {"prefix_allowed_tokens_fn": list_allowed_tokens} if choices[0] else {}
-        answers = generate_answers(self._model, prompts, self._end_tokens, self._answer_limit, **options)
-        answers = [[token for token in answer if token not in self._end_tokens] for answer in answers]
-        if choices[0]:
-            return [texts.get((*answer, end_token), "") for texts, answer in zip(choices, answers, strict=True)]
-        decoded = self._tokenizer.batch_decode(answers, skip_special_tokens=True)
-        return [text.lstrip().partition("\n")[0] if self._ends_at_line else text for text in decoded]
+        prompts, examples = (
+            [self._prompts[index] for index in indices],
+            [self.task.examples[index] for index in indices],
+        )
+        generate = functools.partial(generate_answers, self._model, prompts, self._end_tokens, self._answer_limit)
+        if self.task.type == "classification":
+            choices = list(map(self._encode_choices, examples))
+            constraint = ChoiceConstraint(choices, self._tokenizer, max(map(len, prompts)), self._end_tokens[0])
+            answers = generate(logits_processor=LogitsProcessorList([constraint]))
+            return [constraint.find_choice(row, answer) for row, answer in enumerate(answers)]
+        answers = [[token for token in answer if token not in self._end_tokens] for answer in generate()]
+        decoded = self._tokenizer.batch_decode(answers, skip_special_tokens=True, clean_up_tokenization_spaces=False)
+        texts = [text if self._admits_empty_answer else text.lstrip() for text in decoded]
+        return [text.partition("\n")[0] if self._ends_at_line else text for text in texts]
 
     def _encode_prompt(self, example: TaskExample) -> list[int]:
         if not self._uses_template:  # Tokens begin with their space, so a final one belongs to the answer.
@@ -113,8 +130,45 @@ class TaskScorer:
             raise SparsemergeError(f"the chat template refuses {example.location}: {error}") from error
 
     def _encode_answer(self, example: TaskExample, answer: str) -> list[int]:
-        needs_space = answer and not self._uses_template and not example.prompt.endswith("\n")
-        return self._encode_text(f" {answer}" if needs_space else answer)
+        if self._uses_template:
+            return self._encode_response(answer)[0]
+        needs_space = answer and not UNSPACED_PROMPT_END.search(example.prompt)
+        return self._encode_continuation(example, f" {answer}" if needs_space else answer)
+
+    def _encode_choices(self, example: TaskExample) -> Choices:
+        """Without a template, the model decides whether a space precedes its answer."""
+        if self._uses_template:
+            return {tuple(self._encode_answer(example, text)): text for text in example.choices}
+        pairs = itertools.product(example.choices, ("", " "))
+        return {tuple(self._encode_continuation(example, space + text)): text for text, space in pairs}
+
+    def _encode_continuation(self, example: TaskExample, text: str) -> list[int]:
+        """Returns the tokens of `text` after the prompt. SentencePiece adds a space to a text that is encoded alone."""
+        for context in (example.prompt.rstrip(" ")[-CONTEXT_LENGTH:], "\n"):
+            prefix, tokens = self._encode_text(context), self._encode_text(context + text)
+            if tokens[: len(prefix)] == prefix:  # Otherwise one token spans both parts.
+                return tokens[len(prefix) :]
+        return self._encode_text(text)
+
+    def _encode_response(self, answer: str) -> tuple[list[int], list[int]]:
+        """Returns the tokens of `answer` in the chat template, and those with which the template ends that turn."""
+        if answer not in self._responses:
+            self._responses[answer] = self._encode_text(answer), []
+            with contextlib.suppress(*TEMPLATE_ERRORS):  # A template need not render responses.
+                tokens = self._renderer.encode_response(answer) if answer else []
+                for count in range(len(tokens), 0, -1):
+                    text = self._tokenizer.decode(tokens[:count], clean_up_tokenization_spaces=False)
+                    if text.lstrip() == answer:
+                        self._responses[answer] = tokens[:count], tokens[count:]
+                    if len(text) <= len(answer):
+                        break
+        return self._responses[answer]
+
+    def _list_turn_end_tokens(self) -> list[int]:
+        """Returns the template's token that ends a response. A generation_config can omit it."""
+        added_tokens = self._tokenizer.added_tokens_decoder
+        tokens = self._encode_response("Yes")[1] if self._uses_template else []
+        return [token for token in tokens if token in added_tokens and added_tokens[token].special][:1]
 
 
 class TaskEvaluator:
@@ -123,9 +177,15 @@ class TaskEvaluator:
     def __init__(
         self, tasks: Sequence[Task], model: PeftModel, tokenizer: PreTrainedTokenizerBase, objective: str | None
     ) -> None:
-        uses_template = bool(tokenizer.chat_template) and objective != "completion"
+        kinds = list_record_kinds(objective)
+        uses_template = bool(tokenizer.chat_template) and ("chat" in kinds or "completion" not in kinds)
+        if tasks and uses_template and objective is None:
+            logger.warning(
+                "the adapter has no sparsemerge.json with an objective, so each prompt is a user's message in the chat "
+                "template; if it was trained on completions, copy that file from the run's export into its directory"
+            )
         self.scorers = [TaskScorer(task, model, tokenizer, uses_template) for task in tasks]
-        with model.disable_adapter():
+        with use_base_model(model):
             self._base_scores = [scorer.compute_scores() for scorer in self.scorers]
 
     def compare_adapter(self) -> list[TaskComparison]:

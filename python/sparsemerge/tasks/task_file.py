@@ -8,17 +8,15 @@ import unicodedata
 from pathlib import Path
 from typing import Any
 
-import regex
 from rapidfuzz.distance import LCSseq
 
 from sparsemerge.documents.decoding import detect_encoding
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.tasks.words import split_word_pair
 
 METRICS = {"classification": "accuracy", "extraction": "word F1", "generation": "ROUGE-L"}
 # The first two are also the cluster's limits.
 MAXIMUM_TASK_COUNT, MAXIMUM_NAME_BYTES, MAXIMUM_FILE_BYTES = 16, 64, 64 << 20
-# In scripts without spaces, a character counts as a word.
-WORD = regex.compile(r"(?V1)[\p{Han}\p{Hiragana}\p{Katakana}\p{Thai}]|[\w--[\p{Han}\p{Hiragana}\p{Katakana}\p{Thai}]]+")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -43,7 +41,7 @@ class Task:
         """Returns the task's metric, from 0 to 1, against the closest correct answer."""
         if self.type == "classification":
             return float(actual in example.answers)
-        return max(self._compare_words(_split_words(actual), _split_words(answer)) for answer in example.answers)
+        return max(self._compare_words(*split_word_pair(actual, answer)) for answer in example.answers)
 
     def _compare_words(self, actual: list[str], expected: list[str]) -> float:
         if self.type == "extraction":
@@ -63,7 +61,7 @@ def read_tasks(path: Path) -> list[Task]:
         for number, line in enumerate(io.StringIO(content.decode(detect_encoding(content)[0]), newline=None), start=1):
             location = f"{path}:{number}"
             if line.strip():
-                _add_example(tasks, location, json.loads(line))
+                _add_example(tasks, location, json.loads(line, parse_float=str))  # 1.10 is not 1.1.
     except (ValueError, RecursionError) as error:
         raise SparsemergeError(f"{location} is not a task example: {error}") from error
     if not 0 < len(tasks) <= MAXIMUM_TASK_COUNT:
@@ -100,7 +98,3 @@ def _list_texts(value: Any) -> tuple[str, ...]:
     if not all(isinstance(item, str | int | float) for item in values):
         raise ValueError(f"expected a text, a number or a list of those, not {value!r:.80}")
     return tuple(dict.fromkeys(unicodedata.normalize("NFC", str(item)).strip() for item in values))
-
-
-def _split_words(text: str) -> list[str]:
-    return WORD.findall(unicodedata.normalize("NFKC", text).casefold())

@@ -6,6 +6,7 @@ import math
 import shutil
 import tempfile
 from pathlib import Path
+from typing import Any
 
 from peft import PeftModel
 from safetensors.torch import save_file
@@ -62,9 +63,19 @@ def create_settings(model: PeftModel, tokenizer: PreTrainedTokenizerBase, choice
         tokenizer_digest=compute_tokenizer_digest(tokenizer, has_chat),
         base_model_samples=samples,
         # For `run continue --objective`. Trainers of 0.5.0 ignore an unknown key here, but refuse an unknown field.
-        base_model_config=select_output_settings(model) | {"has_chat_template": bool(tokenizer.chat_template)},
+        base_model_config=select_output_settings(model)
+        | {"has_chat_template": bool(tokenizer.chat_template)}
+        | select_head_options(model),
         probe_tokens=create_probe_tokens(model, tokenizer, choices.sequence_length),
     )
+
+
+def select_head_options(model: PeftModel) -> dict[str, Any]:
+    """Returns the options of from_pretrained that a merged classifier needs, and that its checkpoint can lack."""
+    if model.get_output_embeddings() is not None:
+        return {}
+    names = ("id2label", "label2id", "problem_type", "pad_token_id")
+    return {"head_options": {name: value for name in names if (value := getattr(model.config, name, None)) is not None}}
 
 
 def create_probe_tokens(

@@ -19,6 +19,7 @@ MARKER = "\U0010fffd"
 OPENING_TAG_PATTERN = re.compile(r"<\w+>\s*\Z")
 # Besides its own errors, a template raises those of Python's operators.
 TEMPLATE_ERRORS = (jinja2.TemplateError, TypeError, ValueError)
+NO_REASONING = {"enable_thinking": False, "thinking": False}
 # The fields of a record and of a message whose omission changes what a response means.
 ESSENTIAL_FIELDS = ("tools", "documents", "tool_calls", "reasoning_content", "reasoning", "thinking")
 
@@ -46,8 +47,13 @@ class ChatRenderer:
 
     def encode_prompt(self, text: str) -> list[int]:
         """Returns the tokens after which the model responds to the user's message `text`, without reasoning."""
-        variables = {"enable_thinking": False, "thinking": False}
-        return self._encode_text(self._render_messages(variables, [{"role": "user", "content": text}], True))
+        return self._encode_text(self._render_messages(NO_REASONING, [{"role": "user", "content": text}], True))
+
+    def encode_response(self, text: str) -> list[int]:
+        """Returns the tokens of the response `text` after such a prompt, with the end of its turn."""
+        render = functools.partial(self._render_messages, NO_REASONING)
+        turn = self._encode_turn(render, [{"role": "user", "content": "?"}], {"role": "assistant", "content": text})
+        return turn.tokens[turn.response_start :]
 
     def encode_turns(self, record: dict[str, Any]) -> list[Turn]:
         """Returns the trained responses. Other fields than "messages" are the template's variables."""

@@ -19,6 +19,7 @@ from sparsemerge.privacy import ledger
 from sparsemerge.run_directory import find_member_directory
 from sparsemerge.training.adaptation import STANDALONE_ADAM_BETAS, adapt_version, count_adaptation_steps, train_alone
 from sparsemerge.training.adapter_creation import calibrate_model
+from sparsemerge.training.base_model import use_base_model
 from sparsemerge.training.contract_training import iterate_training_examples
 from sparsemerge.training.coordinate_map import CoordinateMap
 from sparsemerge.training.examples import Example, ExampleEncoder
@@ -121,17 +122,19 @@ def adapt_to_corpus(
         learner.coordinate_map = calibration.coordinate_map
         return calibration.plain_values
 
-    run_step_count = max(1, record.step_count, round(record.training_seconds / _measure_step_seconds(learner, final)))
+    step_seconds = _measure_step_seconds(learner, final)
+    run_step_count = max(1, record.total_step_count, round(record.total_training_seconds / step_seconds))
     logger.info("adapting version %d to this member's contracts", record.version)
     if not run_map.tensor_maps:
         calibrate_learner(final)
     adaptation_step_count = count_adaptation_steps(run_step_count)
     adapted = adapt_version(learner, final, adaptation_step_count)
-    with trainer.model.disable_adapter():  # With init_lora_weights=False, `initial` changes the model's output.
+    with use_base_model(trainer.model):  # With init_lora_weights=False, `initial` changes the model's output.
         results = {"base": evaluate_adapter(initial, 0)}
-    results["consortium"] = evaluate_adapter(final, record.step_count)
+    results["consortium"] = evaluate_adapter(final, record.total_step_count)
     results["adapted"] = evaluate_adapter(adapted, adaptation_step_count)
     trainer.model.save_pretrained(output_directory, save_embedding_layers=False)
+    settings.write_file(output_directory)
     write_model_card(output_directory, "Confidential adaptation, without differential privacy, of version", record)
     logger.info("the adapted adapter is in %s", output_directory)
     if trains_alone:

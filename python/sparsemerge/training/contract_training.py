@@ -4,10 +4,12 @@ import contextlib
 import dataclasses
 import functools
 import itertools
+import json
 import logging
 import random
 import shutil
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import torch
 from peft import PeftModel
@@ -65,6 +67,7 @@ def train_on_corpus(
     the `monitor`, and calls `record_training` before the first step.
     """
     config, settings = member.get_adapter_config(), member.get_trainer_settings()
+    source_run_digest = json.loads(Path(member.get_run().specification_path).read_bytes()).get("source_run_digest")
     if member.get_run().run_id != run.run_id:  # These may be of the replacement.
         raise RunReplacedBeforeTrainingError
     objective, batch_size = settings.objective or "text", batch_size or settings.batch_size
@@ -93,6 +96,7 @@ def train_on_corpus(
         privacy = PrivateCorpusTraining(trainer, encoder, corpus, objective, examples_per_step, epsilon, are_distinct)
         next(examples)  # Raises if no record is usable, before steps of pure noise spend the budget.
     record = RunRecord.resume_run(member.run_directory, run.run_id)
+    record.inherit_training(member.directory, source_run_digest)
     encoder.passage_count, epoch_length = record.passage_count, estimate_passage_count(corpus, objective)
     evaluate = compute_held_out_loss if held_out else None
     with contextlib.closing(_Curves(member, run.run_id)) as curves:

@@ -13,12 +13,12 @@ from peft import PeftModel
 from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.base_model import disable_adapter
 from sparsemerge.training.chat_rendering import TEMPLATE_ERRORS, ChatRenderer
 from sparsemerge.training.examples import encode_text, read_public_text
 from sparsemerge.training.fingerprints import compute_tokenizer_digest
 from sparsemerge.training.generation import generate_answers, list_end_tokens
 from sparsemerge.training.models import get_position_limit, keep_quantized_layers_differentiable
-from sparsemerge.training.predictions import disable_adapter
 from sparsemerge.training.progress_log import ProgressLog
 from sparsemerge.training.repetition import LOOP_LENGTH, find_loop
 from sparsemerge.training.settings import Conversation, TrainerSettings

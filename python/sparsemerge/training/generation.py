@@ -15,6 +15,8 @@ GREEDY_OPTIONS = {
     "penalty_alpha": 0.0,
     "repetition_penalty": 1.0,
     "no_repeat_ngram_size": 0,
+    "min_length": 0,
+    "min_new_tokens": 0,
     "use_cache": True,
 }
 

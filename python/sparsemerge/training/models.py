@@ -23,8 +23,16 @@ from transformers.pytorch_utils import Conv1D
 
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.attention import replace_attention
+from sparsemerge.training.base_model import get_layer_lists, record_base_layers
 
-MODEL_CLASS_NAMES = {"CAUSAL_LM": "AutoModelForCausalLM", "SEQ_CLS": "AutoModelForSequenceClassification"}
+MODEL_CLASS_NAMES = {
+    "CAUSAL_LM": "AutoModelForCausalLM",
+    "FEATURE_EXTRACTION": "AutoModel",
+    "QUESTION_ANS": "AutoModelForQuestionAnswering",
+    "SEQ_2_SEQ_LM": "AutoModelForSeq2SeqLM",
+    "SEQ_CLS": "AutoModelForSequenceClassification",
+    "TOKEN_CLS": "AutoModelForTokenClassification",
+}
 # The fused kernels of state-space mixers read these layers' weights directly, which bypasses an adapter.
 FUSED_MIXER_LAYERS = ("x_proj", "dt_proj", "out_proj")
 # The relative difference that rounding to 16 bits can cause in the output of a layer.
@@ -135,7 +143,13 @@ def record_model_class(model: PeftModel) -> None:
 def _choose_model_class(base_config: Any, config: PeftConfig) -> Any:
     """Returns the class that a saved adapter names or, for a new one, the checkpoint's, which servers load."""
     if config.task_type != "CAUSAL_LM":
-        return getattr(transformers, MODEL_CLASS_NAMES[config.task_type])
+        saved_name = (config.auto_mapping or {}).get("base_model_class")
+        if not (model_class := getattr(transformers, saved_name or MODEL_CLASS_NAMES.get(config.task_type, ""), None)):
+            raise SparsemergeError(
+                f"the adapter has task_type {config.task_type} and base_model_class {saved_name}, which name no class "
+                "of transformers; load it with peft.PeftModel.from_pretrained onto your own model"
+            )
+        return model_class
     is_saved = config.base_model_name_or_path is not None
     names = [(config.auto_mapping or {}).get("base_model_class")] if is_saved else base_config.architectures or []
     for model_class in (getattr(transformers, str(name), None) for name in names):
@@ -152,7 +166,10 @@ def _add_adapter(model: transformers.PreTrainedModel, config: PeftConfig, target
     config.target_modules = target_modules
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", message="fan_in_fan_out")
-        return get_peft_model(model, config).eval()
+        layer_lists = get_layer_lists(model) if getattr(config, "layer_replication", None) else {}
+        peft_model = get_peft_model(model, config).eval()
+    record_base_layers(peft_model, layer_lists)
+    return peft_model
 
 
 def _is_only_multimodal(config: Any) -> bool:

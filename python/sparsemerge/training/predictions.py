@@ -102,19 +102,6 @@ def disable_dropout(model: torch.nn.Module) -> Iterator[None]:
             module.training = True
 
 
-@contextlib.contextmanager
-def disable_adapter(model: Any) -> Iterator[None]:
-    """PEFT's context manager sets requires_grad, which fails for a parametrized tensor unless gradients are off."""
-    flags = {parameter: parameter.requires_grad for parameter in model.parameters()}
-    is_grad_enabled = torch.is_grad_enabled()
-    try:
-        with torch.no_grad(), model.disable_adapter(), torch.set_grad_enabled(is_grad_enabled):
-            yield
-    finally:
-        for parameter, requires_grad in flags.items():
-            parameter.requires_grad_(requires_grad)
-
-
 def list_modules(model: torch.nn.Module) -> list[Any]:
     """Returns all modules, a shared one repeatedly. It is several times faster than modules(), which builds names."""
     modules = [model]

@@ -9,10 +9,11 @@ import torch
 from transformers import PretrainedConfig
 
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.base_model import disable_adapter
 from sparsemerge.training.fingerprints import list_quantized_modules
 from sparsemerge.training.models import keep_quantized_layers_differentiable, load_checkpoint
 from sparsemerge.training.precision import predict_in_float32
-from sparsemerge.training.predictions import compute_predictions, disable_adapter, disable_dropout
+from sparsemerge.training.predictions import compute_predictions, disable_dropout
 
 logger = logging.getLogger(__name__)
 

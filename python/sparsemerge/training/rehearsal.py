@@ -13,11 +13,12 @@ import torch
 from peft import PeftModel
 from torch.nn.utils import parametrize
 
+from sparsemerge.training.base_model import disable_adapter
 from sparsemerge.training.conversations import ANSWER_TOKEN_LIMIT
 from sparsemerge.training.coordinate_map import is_output_factor
 from sparsemerge.training.generation import generate_answers
 from sparsemerge.training.layout import AdapterLayout
-from sparsemerge.training.predictions import disable_adapter, disable_dropout
+from sparsemerge.training.predictions import disable_dropout
 from sparsemerge.training.processes import broadcast_tensor, count_processes, run_on_main
 from sparsemerge.training.repetition import find_loop, iterate_repeating_tokens
 from sparsemerge.training.settings import Conversation, TrainerSettings

@@ -1,10 +1,13 @@
 """training.json: how much a member has trained in a run, across restarts."""
 
 import dataclasses
+import hashlib
 import json
+from collections.abc import Iterator
 from pathlib import Path
 
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.run_directory import EXPERIMENTS_NAME
 from sparsemerge.training.processes import get_rank
 
 FILE_NAME = "training.json"
@@ -20,6 +23,7 @@ class RunRecord:
         start_epoch: With `start_batch_index`, that position at the run's start.
         batch_size: The rows of all processes in one such batch, or 0 if unknown, as before format 2.
         pass_count: Over the built-in trainer's corpus, which can change. Releases before 0.5.0 did not store it.
+        earlier_step_count: With `earlier_training_seconds`, the member's training in the runs that led to version 0.
     """
 
     run_id: str
@@ -33,6 +37,8 @@ class RunRecord:
     start_batch_index: int = 0
     batch_size: int = 0
     pass_count: float | None = None
+    earlier_step_count: int = 0
+    earlier_training_seconds: float = 0
     format_version: int = FORMAT_VERSION
 
     @classmethod
@@ -62,6 +68,23 @@ class RunRecord:
             batch_size=record.batch_size,
         )
 
+    @property
+    def total_step_count(self) -> int:
+        """The steps in this run and in those that it continues."""
+        return self.earlier_step_count + self.step_count
+
+    @property
+    def total_training_seconds(self) -> float:
+        """The duration of those steps."""
+        return self.earlier_training_seconds + self.training_seconds
+
+    def inherit_training(self, member_directory: Path, source_run_digest: str | None) -> None:
+        """Takes the earlier training from the member's records of the run whose id has that SHA-256."""
+        for _, record in iterate_member_records(member_directory) if source_run_digest else ():
+            if hashlib.sha256(record.run_id.encode()).hexdigest() == source_run_digest:
+                self.earlier_step_count = max(self.earlier_step_count, record.total_step_count)
+                self.earlier_training_seconds = max(self.earlier_training_seconds, record.total_training_seconds)
+
     def set_batch_size(self, batch_size: int) -> None:
         """Converts the positions to batches of `batch_size` rows. It rounds down, so that no row is skipped."""
         previous_size, self.batch_size = self.batch_size or batch_size, batch_size
@@ -86,3 +109,12 @@ class RunRecord:
             path.touch(0o600)
             path.write_text(json.dumps(dataclasses.asdict(self)))
             path.replace(directory / FILE_NAME)
+
+
+def iterate_member_records(member_directory: Path) -> Iterator[tuple[Path, RunRecord]]:
+    """Yields each record with its directory. Production precedes the experiments, and newer results older ones."""
+    for run_directory in (member_directory, *sorted(member_directory.glob(f"{EXPERIMENTS_NAME}/*/"))):
+        archived_directories = sorted(run_directory.glob("adapters/*/"), reverse=True)
+        for directory in (run_directory, run_directory / "adapter", *archived_directories):
+            if record := RunRecord.read_file(directory):
+                yield directory, record

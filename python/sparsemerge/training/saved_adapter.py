@@ -8,11 +8,13 @@ from peft import PeftConfig
 from safetensors.torch import load_file
 from transformers import PreTrainedTokenizerBase
 
+from sparsemerge.training.base_model import record_base_tensors
 from sparsemerge.training.coordinate_map import FILE_NAME, CoordinateMap
 from sparsemerge.training.fingerprints import check_base_config, check_base_model, check_tokenizer
 from sparsemerge.training.language_model import LanguageModelTrainer, ModelOptions, load_trainer
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.settings import TrainerSettings
+from sparsemerge.training.validation import check_initialization
 
 
 def load_saved_trainer(
@@ -23,13 +25,16 @@ def load_saved_trainer(
     settings = dataclasses.replace(settings, batch_size=batch_size or settings.batch_size)
     config = PeftConfig.from_pretrained(directory)
     config.inference_mode = False
+    check_initialization(config.to_dict())
     trainer, tokenizer = load_trainer(config, settings, options)
     check_base_model(trainer.model, settings.base_model_samples, config.base_model_name_or_path)
     check_base_config(trainer.model, settings.base_model_config)
     check_tokenizer(tokenizer, settings, config.base_model_name_or_path)
     tensors = load_file(directory / "adapter_model.safetensors")
     shapes = [{"name": name, "shape": list(tensor.shape)} for name, tensor in tensors.items()]
-    return trainer, tokenizer, settings, AdapterLayout(trainer.model, shapes)
+    layout = AdapterLayout(trainer.model, shapes)
+    record_base_tensors(trainer.model, layout)
+    return trainer, tokenizer, settings, layout
 
 
 def read_plain_values(directory: Path, layout: AdapterLayout) -> torch.Tensor:

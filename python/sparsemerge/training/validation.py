@@ -15,6 +15,7 @@ from torch.utils.hooks import RemovableHandle
 from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.base_model import record_base_tensors
 from sparsemerge.training.examples import IGNORED_LABEL
 from sparsemerge.training.fingerprints import check_base_config, check_base_model, check_tokenizer
 from sparsemerge.training.layout import AdapterLayout
@@ -39,7 +40,10 @@ SPECIAL_PREFIX_TOKEN_COUNT = 2
 def check_model(
     model: PeftModel, tokenizer: PreTrainedTokenizerBase | None, objective: str, specification: dict[str, Any]
 ) -> AdapterLayout:
-    """Returns the model's layout, or raises SparsemergeError with the first difference from the run."""
+    """Returns the model's layout, or raises SparsemergeError with the first difference from the run.
+
+    It precedes any change of the model, so it also records the base model's tensors.
+    """
     settings, expected_config = TrainerSettings.from_specification(specification), specification["adapter_config"]
     if settings.objective and not set(list_record_kinds(objective)) <= set(list_record_kinds(settings.objective)):
         raise SparsemergeError(
@@ -51,6 +55,7 @@ def check_model(
     config = model.active_peft_config.to_dict()
     check_initialization(config)
     check_trainable_tensors(model, layout)
+    record_base_tensors(model, layout)
     base_model = expected_config["base_model_name_or_path"]
     check_base_model(model, settings.base_model_samples, base_model)
     check_base_config(model, settings.base_model_config)

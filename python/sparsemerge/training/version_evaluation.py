@@ -9,7 +9,7 @@ from collections.abc import Callable
 from peft import PeftModel
 
 from sparsemerge.agent.client import Task
-from sparsemerge.training.predictions import disable_adapter
+from sparsemerge.training.base_model import disable_adapter
 from sparsemerge.training.public_loss import compute_public_loss
 from sparsemerge.training.rehearsal import DAMAGE_LIMIT, Rehearsal
 from sparsemerge.training.shared_agent import SharedAgent

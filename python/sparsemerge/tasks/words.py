@@ -1,0 +1,63 @@
+"""Splits answers into the words that word F1 and ROUGE-L count. A number is one word, with its sign and separators."""
+
+import unicodedata
+from typing import NamedTuple
+
+import regex
+
+# In these scripts, which have no spaces, a character counts as a word.
+UNSPACED_CHARACTER = r"[\p{Han}\p{Hiragana}\p{Katakana}\p{Thai}\p{Lao}\p{Khmer}\p{Myanmar}]"
+WORD_CHARACTER = rf"[\d[\w--_--{UNSPACED_CHARACTER}]]"
+WORD_TAIL = rf"{WORD_CHARACTER}*(?:(?<=\d)[.,:/'\-\u066b\u066c]\d{WORD_CHARACTER}*)*"
+SPACE_GROUPED_DIGITS = r"[1-9]\d{0,2}(?: \d{3})+(?!\d)"
+WORD = regex.compile(
+    # A hyphen or a period that follows a word is punctuation.
+    rf"(?V1)(?P<sign>(?<![{WORD_CHARACTER}%)\-\p{{Sc}}])-)?(?:(?P<unit>\p{{Sc}}) ?(?P<sign>-)?)?"
+    rf"(?P<number>(?:{SPACE_GROUPED_DIGITS}|(?<![\w.)])\.\d|\d){WORD_TAIL})"
+    r"(?: ?(?P<unit>[%‰年月日]|\p{Sc}(?!\d)))?"
+    r"|[<>≤≥](?= ?\p{Sc}?\d)|[〇零一二两三四五六七八九十百千万萬亿億壹贰叁肆伍陆柒捌玖拾佰仟]+"
+    rf"|{UNSPACED_CHARACTER}|{WORD_CHARACTER}{WORD_TAIL}"
+)
+# India groups by two digits, except for the last three.
+GROUPED_INTEGER = regex.compile(r"^[1-9]\d{0,2}(?:([,' ])\d{2,3})*?([,' ])\d{3}(?=(?:\.\d+)?$|(?<= \d{3}),\d+$)")
+# Three decimals can be a group of thousands.
+SHORT_DECIMAL = regex.compile(r"\d+\.\d\d?")
+SEPARATOR_SPELLINGS = str.maketrans("\u2010\u2012\u2013\u2212\u2044\u2019", "----/'")
+# NFKC would join these characters to a preceding digit, and turn 1½ into 11/2.
+DIGIT_SUFFIX = regex.compile(r"(?<=\d)(?=\p{No})")
+
+
+class Word(NamedTuple):
+    """`unit` has the symbols around a number, such as $ or %."""
+
+    text: str
+    unit: str = ""
+
+
+def split_word_pair(actual: str, expected: str) -> tuple[list[str], list[str]]:
+    """Returns the words of both texts. A number's unit is compared unless either text has that number without one."""
+    actual_words, expected_words = _split_words(actual), _split_words(expected)
+    if expected and not expected_words:  # Such as a currency symbol or a check mark.
+        return actual.split(), expected.split()
+    bare_texts = {word.text for word in actual_words + expected_words if not word.unit}
+
+    def format_words(words: list[Word]) -> list[str]:
+        return [word.text if word.text in bare_texts else word.text + word.unit for word in words]
+
+    return format_words(actual_words), format_words(expected_words)
+
+
+def _split_words(text: str) -> list[Word]:
+    text = unicodedata.normalize("NFKC", DIGIT_SUFFIX.sub(" ", text)).casefold().translate(SEPARATOR_SPELLINGS)
+    return [_parse_number(match) if match["number"] else Word(match[0]) for match in WORD.finditer(text)]
+
+
+def _parse_number(match: regex.Match[str]) -> Word:
+    """Removes the separators of thousands, and zeros that do not change the value."""
+    number, unit = match["number"], "".join(match.captures("unit"))
+    number = GROUPED_INTEGER.sub(lambda integer: "".join(filter(str.isdecimal, integer[0])), number)
+    number = f"0{number}" if number.startswith(".") else number
+    # Without a unit, 1.10 can be the section after 1.9.
+    if SHORT_DECIMAL.fullmatch(number) and (unit or number.endswith((".0", ".00"))):
+        number = number.rstrip("0").rstrip(".")
+    return Word((match["sign"] or "") + number, unit)
