@@ -39,6 +39,14 @@ def prepare_renderer(base_directory, tmp_path):
     return render_record
 
 
+def test_path_of_a_record_is_no_variable_of_the_template(base_directory):
+    tokenizer = AutoTokenizer.from_pretrained(base_directory)
+    tokenizer.chat_template = create_template(header="{{ path }}")
+    record = {"messages": [USER, ASSISTANT], "path": "Zanzibar"}
+    example = ExampleEncoder(tokenizer, 256).encode_record(record, random.Random(0))
+    assert tokenizer.decode(example.input_ids).startswith("[user]")
+
+
 @pytest.mark.parametrize("name", ["reasoning_content", "thinking"])
 def test_reasoning_is_a_target(render_record, name):
     text = render_record(

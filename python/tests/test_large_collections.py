@@ -74,6 +74,21 @@ def test_submission_checks_the_files_that_were_read_and_only_those_are_scanned_a
     assert {item for item in accessed_paths if item.endswith(".txt")} == {str(Path(path).absolute())}
 
 
+def test_change_of_a_recently_read_file_is_noticed_without_a_submission_or_a_pass_over_all_files(monkeypatch):
+    def repeat_recent_sweep(sweeper, process, name, run_step):
+        if name.startswith("recently"):
+            repeat_sweep(sweeper, process, name, run_step)
+
+    repeat_sweep = CorpusSweeper._repeat_sweep
+    monkeypatch.setattr(CorpusSweeper, "_repeat_sweep", repeat_recent_sweep)
+    with start_monitor() as monitor:
+        path = next(text for text in read_passages(is_held_out=False) if text in PATHS)
+        assert not monitor.find_change()
+        monitor.close()
+        Path(path).unlink()
+        wait_until(lambda: monitor._sweeper.take_findings().changed_paths == {bytes(Path(path).absolute())})
+
+
 def test_sweep_blocks_the_updates_at_a_deletion_and_notices_the_return():
     with start_monitor() as monitor:
         Path("member/discard-residual").unlink()
@@ -109,7 +124,7 @@ def test_each_route_of_a_withdrawal_is_noticed(route):
         }
 
 
-@pytest.mark.parametrize("process_index", range(3))
+@pytest.mark.parametrize("process_index", range(4))
 def test_paused_or_killed_process_blocks_the_updates_until_it_is_replaced(process_index, monkeypatch):
     monkeypatch.setattr(access_thread, "POLL_INTERVAL_SECONDS", 0.02)
     with start_monitor() as monitor:

@@ -20,7 +20,7 @@ logger = logging.getLogger(__name__)
 
 
 class CorpusSweeper:
-    """Repeats a pass over the used files and one over the exclusions, each in a process, until it is closed.
+    """Repeats passes over the recently read files, all used files and the exclusions, each in a process.
 
     A pause of the same length follows each pass, but at least `minimum_pause_seconds`. A change or a blocked access
     starts a barrier at once. `add_unread_files` is called in another thread.
@@ -41,12 +41,17 @@ class CorpusSweeper:
         self._is_remote = any(map(storage.is_remote, list_roots(roots)))
         self._add_unread_files = add_unread_files
         self.missing_paths: Sequence[str] = []
+        self._recent_keys: Sequence[int] = []
         self._findings, self._barrier = Findings(), SendBarrier(self._directory)
         self._findings_mutex = threading.Lock()
         self._stop_request = threading.Event()
         sweeps: dict[str, Callable[[FinderProcess], Findings]] = {
             "contracts": lambda process: process.call_method(ChangeFinder.sweep_files, self.missing_paths)
         }
+        if not self._is_remote:  # S3 charges for each request.
+            sweeps["recently read contracts"] = lambda process: process.call_method(
+                ChangeFinder.sweep_passages, self._recent_keys
+            )
         if lines:
             sweeps["exclusions"] = lambda process: process.call_method(ChangeFinder.sweep_exclusions)
         self._processes = [FinderProcess(database_path, roots, lines) for _ in range(1 + len(sweeps))]
@@ -64,9 +69,9 @@ class CorpusSweeper:
     def find_change(self, log: PassageLog) -> bool:
         """Checks the files of the passages in `log`, in one thread at a time. Returns whether there are findings."""
         required_keys = list({*log.take_new_keys(), *log.held_out_keys})
-        optional_keys = [] if self._is_remote else list(reversed(log.recent_keys))  # S3 charges for each request.
+        self._recent_keys = [] if self._is_remote else log.list_recent_keys()
         try:
-            findings = self._processes[0].call_method(ChangeFinder.check_passages, required_keys, optional_keys)
+            findings = self._processes[0].call_method(ChangeFinder.check_passages, required_keys, self._recent_keys)
         except Exception as error:
             findings = self._describe_failure(error)
         return self._add_findings(findings)

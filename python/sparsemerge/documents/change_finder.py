@@ -94,6 +94,10 @@ class ChangeFinder:
                 file_ids.update(self._check_passages(optional_keys[start : start + PASSAGES_PER_BATCH]))
         return Findings(self._corpus.list_file_paths(file_ids))
 
+    def sweep_passages(self, keys: Sequence[int]) -> Findings:
+        """Makes a whole pass over the files of `keys`."""
+        return Findings(self._corpus.list_file_paths(self._check_passages(keys)), is_complete=True)
+
     def sweep_files(self, missing_paths: Sequence[str]) -> Findings:
         """Continues a pass over the used files, which ends with those of `missing_paths` that have returned."""
         if not self._row_id:

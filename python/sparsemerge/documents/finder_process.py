@@ -39,7 +39,7 @@ class FinderProcess:
 
         Raises its exception, or EOFError or OSError if the process has exited.
         """
-        record_access(None if self._arguments else PROCESS_DESCRIPTION)
+        record_access(PROCESS_DESCRIPTION)
         self._connection.send((self._arguments, method, arguments))
         self._arguments = None
         while not isinstance(message := self._connection.recv(), Findings):

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import itertools
 import os
 import struct
 from collections.abc import Iterator
@@ -13,7 +14,8 @@ from sparsemerge.documents.corpus import Corpus
 FILE_NAME = "read-passages"
 # A key, and whether it is of the evaluation set.
 ENTRY = struct.Struct("<q?")
-MAXIMUM_RECENT_COUNT = 50_000
+# What the residual has of earlier passages has mostly been sent or has decayed.
+MAXIMUM_RECENT_COUNT = 20_000
 
 
 class TrainingCorpus(Corpus):
@@ -34,12 +36,11 @@ class PassageLog:
 
     Attributes:
         held_out_keys: The trainer reads these passages once, and evaluates each version on them.
-        recent_keys: At least the last MAXIMUM_RECENT_COUNT passages, the oldest first.
     """
 
     def __init__(self, run_directory: Path) -> None:
         self._path = run_directory / FILE_NAME
-        self.held_out_keys, self.recent_keys = set[int](), dict[int, None]()
+        self.held_out_keys, self._recent_keys = set[int](), dict[int, None]()
         with _lock_log(self._path) as file:
             file.truncate(0)
 
@@ -50,10 +51,14 @@ class PassageLog:
             file.truncate(0)
         for key, is_held_out in entries:
             self.held_out_keys.update([key] * is_held_out)
-            self.recent_keys[key] = self.recent_keys.pop(key, None)
-        if len(self.recent_keys) > 2 * MAXIMUM_RECENT_COUNT:
-            self.recent_keys = dict.fromkeys(list(self.recent_keys)[-MAXIMUM_RECENT_COUNT:])
+            self._recent_keys[key] = self._recent_keys.pop(key, None)
+        if len(self._recent_keys) > 2 * MAXIMUM_RECENT_COUNT:
+            self._recent_keys = dict.fromkeys(reversed(self.list_recent_keys()))
         return [key for key, _ in entries]
+
+    def list_recent_keys(self) -> list[int]:
+        """Returns the last MAXIMUM_RECENT_COUNT keys of take_new_keys, the newest first."""
+        return list(itertools.islice(reversed(self._recent_keys), MAXIMUM_RECENT_COUNT))
 
 
 @contextlib.contextmanager

@@ -134,7 +134,8 @@ class ExampleEncoder:
         if "completion" in record:
             prompt, text = map(self._encode_text, (record["prompt"], record["prompt"] + record["completion"]))
             return [Turn.from_prompt(self.prefix + prompt, self.prefix + text + self._eos)]
-        turns = self._renderer.encode_turns(record)
+        # The corpus adds "path" for messages. A template must not train on it.
+        turns = self._renderer.encode_turns({name: value for name, value in record.items() if name != "path"})
         if names := self._renderer.list_ignored_fields(record):
             self._log_problem(record, f"lose {names}, because the tokenizer's chat template has no such field")
         # Some templates render a response differently once further turns follow it.
