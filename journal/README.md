@@ -62,6 +62,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [Choosing document extractors](document-extraction.md)
 - [Text that overflows, and a measurement on unseen files](document-overflow.md)
 - [Rendering instead of estimating](document-rendering.md)
+- [Checks of large collections](checks-of-large-collections.md)
 - [An exclusion follows the text](exclusion-by-content.md)
 - [Exclusions after a lost or restored directory](lost-exclusions.md)
 - [Members get only excerpts of manifests](manifest-excerpts.md)
