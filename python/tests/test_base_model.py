@@ -4,7 +4,7 @@ import peft
 import pytest
 import torch
 import transformers
-from member_runs import TOKENS, compute_loss, start_run
+from member_runs import TOKENS, compute_loss, load_export, start_run
 from tiny_models import SIZES, create_model
 
 import sparsemerge
@@ -63,7 +63,10 @@ def test_members_base_loss_excludes_the_biases_of_the_run(consortium, base_direc
         return losses[-1]
 
     with sparsemerge.Member(member_directory) as member:
-        for _ in range(2):  # The second call begins with the trained biases.
+        for index in range(3):  # The later calls begin with the trained biases.
+            if index == 2:
+                model = load_export(consortium, base_directory)
+                model.set_adapter("default")
             losses.clear()
             for current_round in member.iterate_rounds(model, evaluate=evaluate_model):
                 for _ in current_round.iterate_steps():
@@ -72,3 +75,16 @@ def test_members_base_loss_excludes_the_biases_of_the_run(consortium, base_direc
                     optimizer.zero_grad()
             assert losses[0] == pytest.approx(expected, abs=1e-5)
             assert compute_loss(model) < expected - 0.01
+
+
+def test_float32_score_of_a_tied_head_has_no_rounding(tmp_path, base_directory):
+    config = transformers.LlamaConfig(**SIZES, tie_word_embeddings=True, initializer_range=0.2)
+    transformers.LlamaForCausalLM(config).bfloat16().save_pretrained(tmp_path / "base")
+    transformers.AutoTokenizer.from_pretrained(base_directory).save_pretrained(tmp_path / "base")
+    model = create_model(tmp_path / "base", target_modules=["q_proj", "lm_head"], init_lora_weights=False)
+    model.save_pretrained(tmp_path / "adapter", save_embedding_layers=False)
+
+    trainer, _, _, layout = load_saved_trainer(tmp_path / "adapter", ModelOptions(device="cpu", precision="float32"))
+    layout.load_values(read_plain_values(tmp_path / "adapter", layout))
+
+    torch.testing.assert_close(trainer.model(TOKENS).logits, model(TOKENS).logits, rtol=0, atol=1e-4)

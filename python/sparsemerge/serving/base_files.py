@@ -43,7 +43,7 @@ def copy_base_files(paths: dict[str, Path], output_directory: Path) -> None:
 def _download_files(base_model: str, revision: str | None, is_offline: bool = False) -> Path:
     download = functools.partial(huggingface_hub.snapshot_download, revision=revision, local_files_only=is_offline)
     try:
-        download(base_model, allow_patterns=list(DIRECTORY_PATTERNS))
+        download(base_model, allow_patterns=["config.json", *DIRECTORY_PATTERNS])  # Without a match, it warns.
         return Path(download(base_model, ignore_patterns=[*REPLACED_PATTERNS, "*/*"]))
     except DOWNLOAD_ERRORS as error:
         if not is_offline:  # The library uses its cache after a refused connection, but not after a proxy's error.

@@ -17,12 +17,16 @@ from sparsemerge.training.layout import AdapterLayout
 BASE_TENSORS_ATTRIBUTE, BASE_LAYERS_ATTRIBUTE = "sparsemerge_base_tensors", "sparsemerge_base_layers"
 
 
-def record_base_tensors(model: Any, layout: AdapterLayout) -> None:
-    """Copies the base model's tensors that are part of `layout`. The first call must precede their training."""
+def record_base_tensors(model: Any, layout: AdapterLayout) -> dict[str, torch.Tensor]:
+    """Copies the base model's tensors that are part of `layout`, unless it has done so. Returns the new copies."""
     tensors = vars(model).setdefault(BASE_TENSORS_ATTRIBUTE, {})
-    for name, tensor in zip(layout.model_names, layout.tensors, strict=True):
-        if name not in tensors and model.active_adapters[0] not in name.split("."):
-            tensors[name] = tensor.detach().to("cpu", copy=True)
+    copies = {
+        name: tensor.detach().to("cpu", copy=True)
+        for name, tensor in zip(layout.model_names, layout.tensors, strict=True)
+        if name not in tensors and model.active_adapters[0] not in name.split(".")
+    }
+    tensors.update(copies)
+    return copies
 
 
 def record_base_layers(model: Any, layer_lists: dict[str, list[torch.nn.Module]]) -> None:

@@ -212,6 +212,7 @@ def prepare_model(model: PeftModel, device: torch.device, dtype: torch.dtype) ->
     checkpoint_dtype, fused_weights = model.get_input_embeddings().weight.dtype, fuse_linear_layers(model)
     # Converting a 16-bit weight at each use costs a CPU a few percent of the time, and halves its memory.
     unconverted = set(fused_weights) if device.type == "cpu" and dtype == torch.float32 else set()
+    unconverted.discard(model.get_input_embeddings().weight)  # A tied head is fused, but a lookup does not convert.
     for name, parameter in model.named_parameters():
         if parameter.dtype == checkpoint_dtype and parameter not in unconverted and "lora_" not in name:
             parameter.data = parameter.data.to(device, dtype)

@@ -4,7 +4,9 @@ import contextlib
 import functools
 import itertools
 import json
+import logging
 import operator
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
@@ -16,11 +18,15 @@ from transformers import PreTrainedTokenizerBase
 
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.training.base_model import record_base_tensors
+from sparsemerge.training.coordinate_map import is_output_factor
 from sparsemerge.training.examples import IGNORED_LABEL
 from sparsemerge.training.fingerprints import check_base_config, check_base_model, check_tokenizer
 from sparsemerge.training.layout import AdapterLayout
+from sparsemerge.training.models import load_checkpoint
 from sparsemerge.training.quantization_check import check_quantization
 from sparsemerge.training.settings import RECORD_KINDS, TrainerSettings, list_record_kinds
+
+logger = logging.getLogger(__name__)
 
 # These values of init_lora_weights subtract the initial adapter from the base weights.
 BASE_REWRITING_INITIALIZATIONS = ("pissa", "olora", "corda", "astra", "loftq", "lora_ga")
@@ -55,7 +61,6 @@ def check_model(
     config = model.active_peft_config.to_dict()
     check_initialization(config)
     check_trainable_tensors(model, layout)
-    record_base_tensors(model, layout)
     base_model = expected_config["base_model_name_or_path"]
     check_base_model(model, settings.base_model_samples, base_model)
     check_base_config(model, settings.base_model_config)
@@ -65,9 +70,29 @@ def check_model(
         value, expected = json.loads(json.dumps(config.get(name))), expected_config.get(name)
         if (value or expected) and value != expected:
             raise SparsemergeError(f"the adapter's {name} is {value}; set it to the run's {expected}")
+    _record_untrained_tensors(model, layout, base_model, expected_config.get("revision"))
     tokens = torch.tensor(settings.probe_tokens)
     check_quantization(model, tokens, base_model, expected_config.get("revision"), "load it with more bits")
     return layout
+
+
+def _record_untrained_tensors(model: PeftModel, layout: AdapterLayout, base_model: str, revision: str | None) -> None:
+    """Calls record_base_tensors. A trained adapter has overwritten those tensors, so they come from the checkpoint."""
+    copies, pairs = record_base_tensors(model, layout), zip(layout.names, layout.tensors, strict=True)
+    if not (copies and any(is_output_factor(name) and tensor.any() for name, tensor in pairs)):
+        return
+    try:
+        checkpoint, random_names = load_checkpoint(model, base_model, revision, local_files_only=True)
+    except (SparsemergeError, TypeError):  # A custom class can need arguments.
+        logger.warning(
+            "%s is not in the default cache, so the base model's loss includes the loaded biases", base_model
+        )
+        return
+    state = checkpoint.state_dict()
+    for name, values in copies.items():
+        key = re.sub(r"^base_model\.model\.|base_layer\.|original_module\.", "", name)
+        if key in state and key not in random_names and state[key].shape == values.shape:
+            values.copy_(state[key])
 
 
 def check_initialization(config: dict[str, Any]) -> None:
