@@ -98,7 +98,7 @@ def test_model_with_large_logits_has_correct_gradients_and_other_models_are_unch
     transformers.AttentionInterface.register("direct", sdpa_attention_forward)
     base_model = transformers.AutoModelForCausalLM.from_pretrained(base_directory)
     for block in base_model.transformer.h:  # The keys share a large component, as those of Pythia do.
-        block.attn.c_attn.bias.data[:64], block.attn.c_attn.bias.data[64:128] = 3, 5000
+        block.attn.c_attn.bias.data[:64], block.attn.c_attn.bias.data[64:128] = 3, 10_000
     base_model.save_pretrained(tmp_path / "changed")
     model = create_model(tmp_path / "changed", init_lora_weights=False)
     model.config._attn_implementation = implementation = "direct" if is_bypassed else "sdpa"
