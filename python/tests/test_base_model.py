@@ -37,6 +37,7 @@ def test_base_score_is_computed_by_the_base_model(tmp_path, base_directory, monk
         if tensor.requires_grad or "embed_tokens.base_layer" in name:
             tensor.add_(torch.randn_like(tensor) / 10)
     model.save_pretrained(tmp_path / "adapter")
+    model = peft.AutoPeftModelForCausalLM.from_pretrained(tmp_path / "adapter")
     expected_logits.append(model(TOKENS).logits)
 
     with torch.enable_grad():

@@ -194,7 +194,7 @@ def test_adapter_without_an_equivalent_is_refused(convert_adapter, output, name)
     if not hasattr(peft.LoraConfig, name):
         pytest.skip(f"this release of PEFT has no {name}")
     save_adapter(**{"lora_bias": True, "init_lora_weights": True} if name == "lora_bias" else {name: [5]})
-    with pytest.raises(SparsemergeError, match="bias" if name == "lora_bias" else name):
+    with pytest.raises(SparsemergeError, match="cannot merge|lora_B.bias" if name == "lora_bias" else name):
         convert_adapter("exported", output)
     assert not Path(output).exists()
 
