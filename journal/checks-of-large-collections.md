@@ -36,7 +36,8 @@ S3 is a mock on loopback, with one prefix per contract. Each value is one run.
 | Next saved update after, s | 10, 10 | 10, 49 | |
 
 **Wrong guess:** a pass over all files is fast enough by itself. The edit that took 39 s let 24 updates leave. That led to the pass over the recently read files: the residual decays by 3% a round by default,
-so they are most of it.
+so they are most of it. In a second run on the share, four edits of files that had been trained on 0 to 25 s before were noticed after 1.4 to 2.2 s, with one update saved meanwhile each.
+The next saved update came after 9 to 12 s. A pass over all files took 24 s, and the member trained for 83% of the run's first 45 s. Why each run's first minute has a lower share was not found.
 
 A timer thread for each file's result took 40% of the first scan's main process, under a profiler. It is now a socket timeout.
 
