@@ -7,4 +7,4 @@ The command waited for a restarted store's assignment first.
 
 **Fix.** It does not judge the stores while a coordinator awaits the upgrade. The call after the last restart does.
 
-**Test.** `TestStoresKeepAnOpenRoundThroughARollingUpgrade`.
+**Test.** `TestOpenRoundOfFormat6OutlastsARollingUpgrade`.

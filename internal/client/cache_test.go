@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -219,4 +220,36 @@ func TestWrongPrefixOfACacheCostsOneDownload(t *testing.T) {
 	_, err = readDelta(t, member, manifest, 1000)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, faultyCount.Load())
+}
+
+func TestOnlyTheCacheWhosePartWasWrongStaysSuspended(t *testing.T) {
+	t.Parallel()
+	content, manifest := createDelta()
+	wrongContent := slices.Concat([]byte{^content[0]}, content[1:len(content)-1], []byte{^content[len(content)-1]})
+	for faultyIndex := range 2 {
+		var addresses []string
+		var cacheHTTP *http.Client
+		for index := range 2 {
+			served := map[bool][]byte{true: wrongContent, false: content}[index == faultyIndex]
+			cache := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				switch {
+				case request.URL.Path == protocol.RouteCacheIndex.FormatPath():
+				case index == 0: // The connection fails after this part.
+					writer.Header().Set("Content-Length", strconv.Itoa(len(served)))
+					_, _ = writer.Write(served[:100_001])
+				default:
+					http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(served))
+				}
+			}))
+			t.Cleanup(cache.Close)
+			addresses, cacheHTTP = append(addresses, cache.Listener.Addr().String()), cache.Client()
+		}
+		member := startWithCache(t, content, cacheHTTP, addresses...)
+		for attempt := range 2 {
+			_, err := readDelta(t, member, manifest, len(content))
+			require.Equal(t, attempt == 0, err != nil, err)
+		}
+		require.True(t, member.IsCacheSuspended(addresses[faultyIndex]))
+		require.False(t, member.IsCacheSuspended(addresses[1-faultyIndex]))
+	}
 }

@@ -73,8 +73,8 @@ type Client struct {
 	// viewAddresses is the set of replicas that have answered with a view since the last failure.
 	viewAddresses sync.Map
 	cache, stores serverSelection
-	// wrongBlobs are the newest blobs whose download has had a wrong digest.
-	wrongBlobs *lru.Cache[digest.Digest, struct{}]
+	// wrongBlobs has the parts of the newest downloads with a wrong digest.
+	wrongBlobs *lru.Cache[digest.Digest, []downloadPart]
 	speeds     *speedMonitor
 	silence    *silenceEstimate
 	searches   singleflight.Group
@@ -102,7 +102,7 @@ type Client struct {
 func NewClient(config Config) *Client {
 	client := &Client{config: config, keys: &keyChainHolder{chain: config.Keys}, speeds: newSpeedMonitor(), silence: new(silenceEstimate), direction: 2*rand.IntN(2) - 1}
 	client.cache.retryDelay = cacheRetryDelay
-	client.wrongBlobs, _ = lru.New[digest.Digest, struct{}](wrongBlobLimit) // Only a size below 1 fails.
+	client.wrongBlobs, _ = lru.New[digest.Digest, []downloadPart](wrongBlobLimit) // Only a size below 1 fails.
 	client.SetCoordinators(config.Coordinators)
 	return client
 }
@@ -125,8 +125,9 @@ func (c *Client) SetCoordinators(addresses []string) {
 
 // FollowCoordinators is SetCoordinators for the addresses of a view. It keeps the earlier ones too until a coordinator has
 // answered at one of addresses, because nobody could correct a wrong list afterwards.
-func (c *Client) FollowCoordinators(ctx context.Context, addresses []string) {
-	if len(addresses) == 0 || slices.Contains(addresses, c.getAddress()) {
+func (c *Client) FollowCoordinators(ctx context.Context, view View) {
+	addresses := view.Coordinators
+	if len(addresses) == 0 || slices.Contains(addresses, view.address) {
 		c.SetCoordinators(addresses)
 		return
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"slices"
 	"time"
 
 	"sparsemerge/internal/format/digest"
@@ -38,14 +37,15 @@ type download struct {
 	// caches are the addresses that have not failed in this download, without the current one.
 	caches            []string
 	cacheAttemptCount int
-	// sourceCaches are the caches that have sent a part of the content.
-	sourceCaches []string
+	// parts are those of the content so far. suspects are the parts of an earlier download with a wrong digest, beyond the offset.
+	parts, suspects []downloadPart
 }
 
 // newDownload omits the caches if a download of the same blob has had wrong content, so no cache can cause a second failure.
 func (c *Client) newDownload(ctx context.Context, message request, expected protocol.BlobReference) *download {
 	reader := &download{ctx: ctx, client: c, message: message, expected: expected, hash: sha256.New()}
-	if !c.wrongBlobs.Contains(expected.Digest) {
+	var hasFailed bool
+	if reader.suspects, hasFailed = c.wrongBlobs.Get(expected.Digest); !hasFailed {
 		reader.caches = c.cache.listAddresses()
 	}
 	return reader
@@ -103,18 +103,13 @@ func (d *download) Read(buffer []byte) (count int, err error) {
 // returns the cause if the connection failed.
 func (d *download) readBody(buffer []byte) (int, error) {
 	count, err := d.body.Read(buffer)
-	d.hash.Write(buffer[:count])
-	d.message.offset += int64(count)
-	if count > 0 && d.isFromCache && !slices.Contains(d.sourceCaches, d.address) {
-		d.sourceCaches = append(d.sourceCaches, d.address)
-	}
+	d.addContent(buffer[:count])
 	isComplete := d.expected.Size != unknownSize && d.message.offset >= d.expected.Size
 	if isComplete || errors.Is(err, io.EOF) {
 		d.result = io.EOF
 		if actual := digest.Digest(d.hash.Sum(nil)); actual != d.expected.Digest {
 			d.result = fmt.Errorf("%w: download %s has digest %s, expected %s; it has bytes from the caches %v",
-				errWrongDigest, d.message.path, actual, d.expected.Digest, d.sourceCaches)
-			d.suspendSources()
+				errWrongDigest, d.message.path, actual, d.expected.Digest, d.suspendCaches())
 			d.client.reportFailure(d.address, d.result)
 		}
 		return count, nil
@@ -126,17 +121,6 @@ func (d *download) readBody(buffer []byte) (int, error) {
 		_ = d.Close()
 	}
 	return count, err
-}
-
-// suspendSources follows a wrong digest, which does not show whose bytes were wrong. A cache that has completed the content of
-// others is the least likely, and has only the failure that Close records.
-func (d *download) suspendSources() {
-	d.client.wrongBlobs.Add(d.expected.Digest, struct{}{})
-	for _, address := range d.sourceCaches {
-		if address != d.address {
-			d.client.cache.suspendServer(address)
-		}
-	}
 }
 
 func (d *download) Close() error {

@@ -40,6 +40,8 @@ type View struct {
 	Round *protocol.Descriptor
 	// Offer is the verified content of Disclosure, or nil.
 	Offer *protocol.Disclosure
+	// address is that of the replica that has sent the view.
+	address string
 }
 
 // GetView returns the current view. If tag is the current view's tag, it first waits up to 30 seconds for a change.
@@ -139,6 +141,7 @@ func (c *Client) newViewRequest(tag string, readiness protocol.Readiness) reques
 
 // pollReplica is one attempt of PollView.
 func (c *Client) pollReplica(ctx context.Context, address string, stallTimeout time.Duration, tag string, readiness protocol.Readiness) (view View, err error) {
+	view.address = address
 	err = c.callReplica(ctx, address, stallTimeout, c.newViewRequest(tag, readiness), func(content []byte) error {
 		if err := json.Unmarshal(content, &view.View); err != nil {
 			return err

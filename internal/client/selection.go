@@ -122,10 +122,10 @@ func (s *serverSelection) waitForProbe(address string) bool {
 	return state.isUsable && time.Now().After(state.suspensionEnd)
 }
 
-func (s *serverSelection) suspendServer(address string) {
+func (s *serverSelection) suspendServer(address string, period time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.states[address].suspensionEnd = time.Now().Add(suspensionPeriod)
+	s.states[address].suspensionEnd = time.Now().Add(period)
 }
 
 func (s *serverSelection) recordTransfer(address string, isComplete bool) {

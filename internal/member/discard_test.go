@@ -131,7 +131,7 @@ func TestTrainingAfterADeltaIsNotCarriedAcrossADiscard(t *testing.T) {
 	cluster := startCluster(t)
 	m := cluster.joinMember("firm", "")
 	m.trainer.Mode = member.ModePipelined
-	cluster.createRun(nil)
+	cluster.createRun(func(settings *protocol.RunSettings) { settings.Overlap = true })
 	m.startAgent()
 	task := m.waitForTask()
 	m.submitDelta(task)
@@ -148,4 +148,24 @@ func TestTrainingAfterADeltaIsNotCarriedAcrossADiscard(t *testing.T) {
 	task, err = m.trainer.GetTask(t.Context(), task.ID)
 	require.NoError(t, err)
 	m.submitDelta(task)
+}
+
+func TestDiscardBetweenTwoPrivateRoundsCostsNoLedgerEntry(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	m := cluster.joinMember("firm", "")
+	m.trainer.Mode = member.ModePipelined
+	cluster.createRun(func(settings *protocol.RunSettings) { settings.Overlap = true })
+	m.writePrivacyLedger(0)
+	m.startAgent()
+	task := m.waitForTask()
+	for sequence := range 2 {
+		m.writePrivacyEntry(sequence+1, task)
+		m.submitDelta(task)
+		m.waitForStatus("the update is saved", func(status member.Status) bool { return status.LastSavedRound == task.Round })
+		m.requestDiscard()
+		var err error
+		task, err = m.trainer.GetTask(t.Context(), task.ID)
+		require.NoError(t, err)
+	}
 }

@@ -75,7 +75,7 @@ func (a *runAgent) publishView(ctx context.Context, view client.View, earlierMar
 	}
 	a.store.changes.NotifySubscribers()
 	revocations, isChanged := a.storedRevocations.ComputeUnion(view.Revocations)
-	a.cluster.FollowCoordinators(ctx, view.Coordinators)
+	a.cluster.FollowCoordinators(ctx, view)
 	coordinators := slices.Sorted(slices.Values(a.cluster.GetCoordinators()))
 	isChanged = isChanged || !slices.Equal(coordinators, slices.Sorted(slices.Values(a.storedCoordinators)))
 	if !isChanged || a.store.experiment != "" { // Only the production run's agent writes the file.

@@ -2,11 +2,13 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -44,7 +46,7 @@ type PrivacyStatus struct {
 	IsLost bool `json:"is_lost"`
 
 	budgetRevision uint64
-	runs           map[string]privacyRunEntry
+	runs           map[string]json.RawMessage
 	formatVersion  int
 	isDamaged      bool
 }
@@ -64,7 +66,7 @@ func readPrivacyStatus(directory string, current *state) *PrivacyStatus {
 		FormatVersion  int                        `json:"format_version"`
 		IsIncomplete   bool                       `json:"is_incomplete"`
 		BudgetRevision uint64                     `json:"budget_revision"`
-		Runs           map[string]privacyRunEntry `json:"runs"`
+		Runs           map[string]json.RawMessage `json:"runs"`
 		Checksum       string                     `json:"checksum"`
 	}
 	if err != nil || json.Unmarshal(content, &ledger) != nil || ledger.FormatVersion < 1 || ledger.FormatVersion > privacyLedgerFormatVersion {
@@ -119,12 +121,31 @@ func (p *PrivacyStatus) isAlwaysRequired() bool {
 	return p != nil && (p.IsLost || p.BudgetSource != budgetSourceRuns)
 }
 
-// getSequence returns 0 if p is nil.
-func (p *PrivacyStatus) getSequence() uint64 {
-	if p == nil {
-		return 0
-	}
-	return p.Sequence
+// ledgerPosition is the state of a privacy ledger as one run sees it.
+type ledgerPosition struct {
+	Sequence uint64 `json:"sequence"`
+	// OwnEntry and OtherEntries are digests of the entries of that run and of the others.
+	OwnEntry     digest.Digest `json:"own_entry"`
+	OtherEntries digest.Digest `json:"other_entries"`
+}
+
+// getPosition takes a nil p for a ledger without entries.
+func (p *PrivacyStatus) getPosition(run protocol.RunID) ledgerPosition {
+	p = cmp.Or(p, new(PrivacyStatus))
+	others := map[string]json.RawMessage{}
+	maps.Copy(others, p.runs)
+	delete(others, run.String())
+	content, _ := json.Marshal(others) // Each entry is valid JSON.
+	return ledgerPosition{Sequence: p.Sequence, OwnEntry: digest.ComputeSHA256(p.runs[run.String()]), OtherEntries: digest.ComputeSHA256(content)}
+}
+
+// hasEntrySince reports whether the ledger has got an entry for round since it was at earlier. The repetition of an entry that
+// costs nothing changes only the sequence. p may be nil.
+func (p *PrivacyStatus) hasEntrySince(earlier ledgerPosition, round *protocol.Descriptor) bool {
+	var entry privacyRunEntry
+	current := p.getPosition(round.Run)
+	return current.Sequence > earlier.Sequence && (current.OwnEntry != earlier.OwnEntry || current.OtherEntries == earlier.OtherEntries) &&
+		json.Unmarshal(p.runs[round.Run.String()], &entry) == nil && entry.LastRound == round.Round
 }
 
 // isPrivateIn reports whether the member may send only private deltas in round. p may be nil.
@@ -143,7 +164,7 @@ func checkPrivacyLedger(directory string, current *state, task *issuedTask) (seq
 	if err := privacy.checkCompleteness(); err != nil {
 		return 0, err
 	}
-	if privacy.getSequence() <= max(current.getLedgerSequence(), task.LedgerSequence) || privacy.runs[round.Run.String()].LastRound != round.Round {
+	if !privacy.hasEntrySince(task.Ledger, round) || privacy.Sequence <= current.getLedgerSequence() {
 		return 0, protocol.NewRefusal(protocol.CodeMalformed, "this member or run has a privacy budget, but %s has no entry for the delta: "+
 			"expected one for round %d of run %s, written after the task was issued", privacyLedgerFileName, round.Round, round.Run)
 	}

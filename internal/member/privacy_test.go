@@ -42,7 +42,7 @@ func TestDeltaNeedsANewPrivacyLedgerEntry(t *testing.T) {
 		if test.content != "" {
 			require.NoError(t, os.WriteFile(filepath.Join(directory, privacyLedgerFileName), []byte(test.content), 0o600))
 		}
-		task := &issuedTask{Descriptor: protocol.Descriptor{Run: run, Round: round}, LedgerSequence: test.taskSequence}
+		task := &issuedTask{Descriptor: protocol.Descriptor{Run: run, Round: round}, Ledger: ledgerPosition{Sequence: test.taskSequence}}
 		if test.isRunPrivate {
 			task.Descriptor.Privacy.Epsilon = 8
 		}
@@ -51,5 +51,24 @@ func TestDeltaNeedsANewPrivacyLedgerEntry(t *testing.T) {
 		require.Equal(t, test.expectedSequence, sequence, name)
 		status := readPrivacyStatus(directory, current)
 		require.Equal(t, test.isLost, status != nil && status.IsLost, name)
+	}
+}
+
+func TestEntryOfAnotherRunDoesNotRenewAnUnusedOne(t *testing.T) {
+	directory, task := t.TempDir(), &issuedTask{Descriptor: protocol.Descriptor{Run: protocol.NewRunID(), Round: 7}}
+	writeLedger := func(sequence, ownStepCount, otherStepCount int) {
+		content := fmt.Appendf(nil, `{"format_version":4,"budget_source":"member","sequence":%d,"runs":{"%s":{"last_round":7,"step_count":%d},"other":{"step_count":%d}}}`,
+			sequence, task.Descriptor.Run, ownStepCount, otherStepCount)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, privacyLedgerFileName), content, 0o600))
+	}
+	writeLedger(1, 5, 0)
+	task.Ledger = readPrivacyStatus(directory, new(state)).getPosition(task.Descriptor.Run)
+	for _, test := range []struct {
+		ownStepCount, otherStepCount int
+		isAdmitted                   bool
+	}{{5, 5, false}, {10, 5, true}, {10, 0, true}, {5, 0, true}} {
+		writeLedger(3, test.ownStepCount, test.otherStepCount)
+		_, err := checkPrivacyLedger(directory, new(state), task)
+		require.Equal(t, test.isAdmitted, err == nil, "%+v", test)
 	}
 }

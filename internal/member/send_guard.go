@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/client/schedule"
 	"sparsemerge/internal/platform/durable"
 )
 
@@ -114,9 +115,13 @@ func (g *sendGuard) applyRestrictions() error {
 		g.store.logger.Warn("the residual is discarded; saved updates are not affected", "reason", discardReason)
 		records = append(records, LedgerRecord{Event: EventDiscarded, Run: next.Run.ID, Reason: discardReason})
 	}
+	// Only a trainer without privacy, in a round with overlap, trains on after its delta.
+	if task := next.Run.Task; task != nil && schedule.IsPipelined(&task.Descriptor) && !readPrivacyStatus(g.store.directory, &next).isPrivateIn(&task.Descriptor) {
+		next.Run.DiscardedSequence = next.Run.AcceptedSequence
+	}
 	next.Run.dropTask()
 	next.Run.ClearMass()
-	next.Run.Residual, next.Run.DiscardEpoch, next.Run.DiscardedSequence = nil, next.Exclusions.DiscardEpoch, next.Run.AcceptedSequence
+	next.Run.Residual, next.Run.DiscardEpoch = nil, next.Exclusions.DiscardEpoch
 	next.advanceMark() // A restore cannot bring the residual back.
 	g.discardCount.Add(1)
 	if err := g.store.commitState("discard", next, records...); err != nil {

@@ -66,7 +66,7 @@ type runState struct {
 	DiscardEpoch uint64 `json:"discard_epoch,omitzero"`
 	// DiscardedTaskRound is the round of the last open task that a discard has dropped.
 	DiscardedTaskRound uint32 `json:"discarded_task_round,omitzero"`
-	// DiscardedSequence is AcceptedSequence at the last discard.
+	// DiscardedSequence is AcceptedSequence at the last discard after which the trainer may hold earlier training.
 	DiscardedSequence uint64 `json:"discarded_sequence,omitzero"`
 
 	// RefusedDisclosures are those of the last view, if the policy refused it.
@@ -87,8 +87,8 @@ type issuedTask struct {
 	// LocalVersion and IsStandby describe the member at IssueTime.
 	LocalVersion uint32 `json:"held_version,omitzero"`
 	IsStandby    bool   `json:"is_standby,omitzero"`
-	// LedgerSequence is the privacy ledger's sequence when a trainer last got the task.
-	LedgerSequence uint64 `json:"ledger_sequence,omitzero"`
+	// Ledger is the position of the privacy ledger when a trainer last got the task.
+	Ledger ledgerPosition `json:"ledger,omitzero"`
 }
 
 // getOpenTask returns the task whose delta has not been accepted, or nil.

@@ -308,7 +308,7 @@ func (t *taskIssuer) prepareTask(view *timedView, task *Task) error {
 	if isRepeated {
 		issued = *open
 	}
-	if issued.LedgerSequence = readPrivacyStatus(t.store.directory, &next).getSequence(); !isRepeated || issued.LedgerSequence != open.LedgerSequence {
+	if issued.Ledger = readPrivacyStatus(t.store.directory, &next).getPosition(task.Run); !isRepeated || issued.Ledger != open.Ledger {
 		next.Run.Task = &issued
 		if err := t.store.commitState("task", next); err != nil {
 			return err

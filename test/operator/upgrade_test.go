@@ -121,10 +121,19 @@ func checkRollingUpgrade(t *testing.T, commit string, acceptsMembers bool) {
 	require.Empty(t, c.runCommand("audit", "--event", protocol.EventRefused))
 }
 
-func TestStoresKeepAnOpenRoundThroughARollingUpgrade(t *testing.T) {
+func TestOpenRoundOfFormat6OutlastsARollingUpgrade(t *testing.T) {
 	t.Parallel()
 	previousBinary := buildRelease(t, "0135bd31")
-	cluster := clustertest.CreateClusterWithOptions(t, localcluster.Options{CoordinatorCount: 3, StoreCount: 1})
+	t.Run("with stores", func(t *testing.T) {
+		checkUpgradeOfOpenRound(t, previousBinary, localcluster.Options{CoordinatorCount: 3, StoreCount: 1})
+	})
+	t.Run("without stores", func(t *testing.T) {
+		checkUpgradeOfOpenRound(t, previousBinary, localcluster.Options{CoordinatorCount: 3, AggregatorCount: 2})
+	})
+}
+
+func checkUpgradeOfOpenRound(t *testing.T, previousBinary string, options localcluster.Options) {
+	cluster := clustertest.CreateClusterWithOptions(t, options)
 	for _, node := range cluster.ListNodes() {
 		node.Binary = previousBinary
 	}

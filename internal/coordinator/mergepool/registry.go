@@ -11,6 +11,7 @@ import (
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/platform/identity"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	// exclusionPeriod is how long an aggregator that returned wrong sums receives no partitions, unless the operator
 	// gives it a new certificate.
 	exclusionPeriod = time.Hour
+	// renewalMargin is the time before an exclusion from which a certificate counts as new.
+	renewalMargin = time.Minute
 	// An aggregator gets no partitions for initialBackoff once its replacements have overtaken it, or it fails a second merge.
 	// Each further late merge doubles that time, up to maximumLateCount, and each punctual one halves it.
 	initialBackoff   = 15 * time.Second
@@ -48,7 +51,8 @@ type aggregatorRecord struct {
 	excludedUntil   time.Time
 	exclusionReason string
 	lateCount       int
-	backoffEnd      time.Time
+	// restartTime is that of the last restart that has ended a backoff.
+	backoffEnd, restartTime time.Time
 	// connectionProblem says why this coordinator cannot reach an aggregator whose heartbeats arrive.
 	connectionProblem     string
 	needsProbe, isProbing bool
@@ -79,7 +83,14 @@ func (r *registry) recordHeartbeat(certificate *x509.Certificate, message shard.
 		return false, fmt.Errorf("%s already runs at %.300s; stop that process, or give this one its own certificate", name, record.heartbeat.Address)
 	}
 	if start := certificate.NotBefore.Unix(); start > record.validityStart {
-		record.validityStart, record.excludedUntil = start, time.Time{}
+		record.validityStart = start
+		if certificate.NotBefore.Add(identity.ClockTolerance + renewalMargin).After(record.excludedUntil.Add(-exclusionPeriod)) {
+			record.excludedUntil = time.Time{}
+		}
+	}
+	// A restart may have repaired or upgraded it, but must not end every backoff.
+	if record.heartbeat.Instance != message.Instance && record.lateCount > 0 && time.Since(record.restartTime) > exclusionPeriod {
+		record.lateCount, record.backoffEnd, record.restartTime = 0, time.Time{}, time.Now()
 	}
 	if hasMoved {
 		record.ownsAddress = !r.hasProbes

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/shard"
+	"sparsemerge/internal/platform/identity"
 )
 
 // The hostile aggregator announces any address and instance at any time, also the address of the honest one.
@@ -56,17 +57,28 @@ func TestOneCertificateIsOneAggregator(t *testing.T) {
 
 func TestOnlyANewerCertificateEndsAnExclusion(t *testing.T) {
 	pool := NewPool(PoolConfig{Logger: slog.New(slog.DiscardHandler)})
+	now := time.Now()
 	listWorkersAfter := func(validityStart int64) []worker {
 		certificate := createCertificate("aggregator-1")
-		certificate.NotBefore = time.Unix(validityStart, 0)
+		certificate.NotBefore = now.Add(time.Duration(validityStart)*time.Second - identity.ClockTolerance)
 		require.NoError(t, pool.RecordHeartbeat(shard.Heartbeat{Address: "127.0.0.1:1", Instance: fmt.Sprint(rand.Int())}, certificate))
 		return pool.registry.listWorkers(waitTimeout)
 	}
-	excluded := listWorkersAfter(2)[0]
+	excluded := listWorkersAfter(-7200)[0]
 	pool.excludeAggregator(excluded, "wrong sums")
-	require.Empty(t, listWorkersAfter(1))
-	require.Empty(t, listWorkersAfter(2))
+	require.Empty(t, listWorkersAfter(-7201))
+	require.Empty(t, listWorkersAfter(-7200))
+	require.Empty(t, listWorkersAfter(-3600), "it has had that certificate since an earlier renewal")
 	require.Len(t, listWorkersAfter(3), 1)
 	pool.excludeAggregator(excluded, "wrong sums of the earlier process")
 	require.Len(t, listWorkersAfter(3), 1)
+}
+
+func TestOnlyOneRestartPerHourEndsABackoff(t *testing.T) {
+	pool := NewPool(PoolConfig{Logger: slog.New(slog.DiscardHandler)})
+	for instance, isSlow := range []bool{false, false, true, true} {
+		require.NoError(t, pool.RecordHeartbeat(shard.Heartbeat{Address: "127.0.0.1:1", Instance: fmt.Sprint(instance)}, createCertificate("aggregator-1")))
+		require.Equal(t, isSlow, pool.ListSlowAddresses() != nil, "instance %d", instance)
+		pool.recordSpeed(worker{name: "aggregator-1"}, true, true)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,9 @@ import (
 
 // No round waits for a measurement, and an overload must not move it to the leader's link.
 const measurementTimeoutFactor = 6
+
+// secondReportFactor is the multiple of the first report's time for which the second is awaited, beyond the lag timeout.
+const secondReportFactor = 4
 
 // MeasureUpdates returns the report of request, whose lists may have any length. Each group of updates is measured by two
 // aggregators, so that one cannot get a member limited or cleared. This process measures a group for which two do not agree.
@@ -61,12 +65,15 @@ func (p *Pool) measureTwice(ctx context.Context, workers []worker, request mergi
 	}
 	var reports [2]screening.Report
 	group, ctx := errgroup.WithContext(ctx)
+	startTime := time.Now()
 	for index, half := range halves {
 		group.Go(func() (err error) {
 			reports[index], err = wait.FetchHedged(ctx, &p.measureHedger, half[:min(len(half), 2)], func(ctx context.Context, address string) (screening.Report, error) {
 				// A canceled request closes its connection, so it must not take the one that the next merge needs at full speed.
 				return merging.RequestMeasurements(ctx, p.config.Worker.Client, address, request)
 			})
+			timer := time.AfterFunc(p.timeouts.lag+secondReportFactor*time.Since(startTime), cancel)
+			context.AfterFunc(ctx, func() { timer.Stop() })
 			return err
 		})
 	}

@@ -2,6 +2,7 @@ package mergepool
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,4 +69,18 @@ func TestNoAggregatorCanChangeAMeasurement(t *testing.T) {
 			require.False(t, hasLeaderRead.Load() && !testCase.involvesLeader)
 		})
 	}
+}
+
+func TestSilentAggregatorDoesNotHoldTheScreening(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.pool.timeouts.lag, cluster.pool.timeouts.stall = 10*time.Millisecond, time.Hour
+	cluster.startAggregators(2)[0].interceptRequests(blockRequest)
+	job := cluster.createJob("a", 3)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	report, err := cluster.pool.MeasureUpdates(ctx, merging.MeasureRequest{
+		ParameterCount: testParameterCount, Sample: screening.Sample{Partitions: []int{3}}, Directory: job.Directory, Candidates: job.Payloads, Updates: job.Payloads,
+	})
+	require.NoError(t, err)
+	require.Len(t, report.Measurements, 3)
 }

@@ -60,8 +60,13 @@ func serveListener(ctx context.Context, socket net.Listener, descriptorLimit int
 			inner.isInHandshake.Store(false)
 			inner.setIdle(false)
 			credentials.TrackConnection(secured) // The handler refuses a client that is revoked already.
+			if peer := credentials.IdentifyPeer(new(secured.ConnectionState())); isUntrustedAggregator(peer) && !inner.setActive(peer.Name) {
+				_ = inner.Close()
+			}
 		case http.StateIdle:
-			inner.setIdle(credentials.IdentifyPeer(new(secured.ConnectionState())).Role == identity.RoleMember)
+			peer := credentials.IdentifyPeer(new(secured.ConnectionState()))
+			inner.setActive("")
+			inner.setIdle(peer.Role == identity.RoleMember || isUntrustedAggregator(peer))
 		default:
 		}
 	}
@@ -70,6 +75,11 @@ func serveListener(ctx context.Context, socket net.Listener, descriptorLimit int
 		return fmt.Errorf("serve on %s: %w", listener.Addr(), err)
 	}
 	return nil
+}
+
+// isUntrustedAggregator reports whether peer is an aggregator that is no store.
+func isUntrustedAggregator(peer identity.Peer) bool {
+	return peer.Role == identity.RoleAggregator && peer.Replica == 0
 }
 
 // closeExpiredClients ends a connection whose client certificate has expired, so that the client's next handshake presents its renewed one.

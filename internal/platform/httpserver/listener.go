@@ -14,6 +14,9 @@ import (
 	"sparsemerge/internal/platform/wait"
 )
 
+// aggregatorShare is the fraction of the members' connections that one untrusted aggregator may keep busy.
+const aggregatorShare = 8
+
 var errConnectionLimit = errors.New("the server has reached its connection limit; raise its limit on open files")
 
 // listener keeps members from taking the CPU time and the descriptors that the cluster's own nodes need.
@@ -28,8 +31,10 @@ type listener struct {
 
 	mutex     sync.Mutex
 	openCount int
-	// idleConnections holds the idle *connection values of members, the least recently used first.
+	// idleConnections holds the idle *connection values of members and of untrusted aggregators, the least recently used first.
 	idleConnections list.List
+	// activeCounts has the number of connections with a request, for the name of each untrusted aggregator.
+	activeCounts map[string]int
 }
 
 type listenerKey struct{}
@@ -40,7 +45,7 @@ func newListener(ctx context.Context, inner net.Listener, descriptorLimit int) (
 	handshakeQueue, handshakeError := wait.NewYieldQueue(ctx)
 	return &listener{
 		Listener: inner, newHandshakes: handshakeStack{waiterLimit: descriptorLimit / 8},
-		memberQueue: memberQueue, handshakeQueue: handshakeQueue, connectionLimit: descriptorLimit / 3 * 2,
+		memberQueue: memberQueue, handshakeQueue: handshakeQueue, connectionLimit: descriptorLimit / 3 * 2, activeCounts: map[string]int{},
 	}, errors.Join(memberError, handshakeError)
 }
 
@@ -80,6 +85,8 @@ type connection struct {
 	// These are guarded by listener.mutex.
 	idleElement *list.Element
 	isClosed    bool
+	// activeName is the key of listener.activeCounts that counts the connection, or empty.
+	activeName string
 }
 
 // admitHandshake is the tls.Config.GetConfigForClient of a listener's connections. It precedes the expensive steps.
@@ -117,6 +124,21 @@ func (c *connection) setIdle(isIdle bool) {
 	}
 }
 
+// setActive counts the connection for the aggregator with the given name, or for none. It reports whether that is within its limit.
+func (c *connection) setActive(name string) bool {
+	l := c.listener
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if c.activeName != "" {
+		l.activeCounts[c.activeName]--
+	}
+	if c.activeName = ""; name != "" && !c.isClosed {
+		c.activeName = name
+		l.activeCounts[name]++
+	}
+	return l.activeCounts[name] <= l.connectionLimit/aggregatorShare
+}
+
 func (c *connection) Close() error {
 	if c.listener.mutex.Lock(); !c.isClosed {
 		c.isClosed = true
@@ -124,5 +146,6 @@ func (c *connection) Close() error {
 	}
 	c.listener.mutex.Unlock()
 	c.setIdle(false)
+	c.setActive("")
 	return c.Conn.Close()
 }

@@ -136,3 +136,43 @@ func TestMembersLeaveConnectionsToNodesAndToEachOther(t *testing.T) {
 	require.Error(t, sendRequest(t.Context(), memberTLS, "/"))
 	require.NoError(t, sendRequest(t.Context(), credentials.GetClientTLS(), "/"))
 }
+
+func TestOneAggregatorCannotTakeTheConnectionsOfMembers(t *testing.T) {
+	const connectionLimit = 32
+	authority, err := identity.CreateAuthority(t.TempDir())
+	require.NoError(t, err)
+	issueCredentials := func(role identity.Role) *identity.Credentials {
+		directory := t.TempDir()
+		require.NoError(t, authority.IssueCredentials(directory, identity.Subject{Role: role, Name: string(role) + "-1", Hosts: []string{"127.0.0.1"}, Lifetime: time.Hour}))
+		credentials, err := identity.LoadCredentials(directory)
+		require.NoError(t, err)
+		return credentials
+	}
+	server, aggregator := issueCredentials(identity.RoleCoordinator), issueCredentials(identity.RoleAggregator)
+	memberTLS, err := identity.NewMemberTLS(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), server.AuthorityDigest, identity.RoleCoordinator)
+	require.NoError(t, err)
+	for _, path := range []string{"/idle", "/busy"} {
+		socket, err := tcp.Listen(t.Context(), "127.0.0.1:0")
+		require.NoError(t, err)
+		go func() {
+			_ = serveListener(t.Context(), socket, connectionLimit*3/2, server, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Path == "/busy" {
+					_ = http.NewResponseController(writer).Flush()
+					<-request.Context().Done()
+				}
+			}), slog.New(slog.DiscardHandler))
+		}()
+		sendRequest := func(config *tls.Config, path string) error {
+			response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: config}}).Get("https://" + socket.Addr().String() + path)
+			if err == nil {
+				t.Cleanup(func() { _ = response.Body.Close() })
+			}
+			return err
+		}
+		require.NoError(t, sendRequest(aggregator.GetClientTLS(), path))
+		for range 2 * connectionLimit {
+			_ = sendRequest(aggregator.GetClientTLS(), path)
+		}
+		require.NoError(t, sendRequest(memberTLS, "/idle"), path)
+	}
+}
