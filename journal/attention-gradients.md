@@ -34,3 +34,8 @@ keeps the reference kernels. Refusing would leave the member without a remedy.
 
 A check took 0.2 to 2.5 s on two threads of a busy machine. Both sides have the same dtype, so the check does not judge
 bfloat16 itself. No GPU was measured. The tolerance [was later lowered](bugs-training.md#the-gradient-check-admitted-25-in-bfloat16-and-the-python-api-had-none).
+
+## A test that depended on the processor
+
+The test of the fallback used uncentered keys as its fault. On one processor their error stayed below the tolerance of 1%, so the
+fast kernels were rightly kept and the test failed. It now doubles the fused kernel's gradient of the keys, with the same assertions.

@@ -72,6 +72,7 @@ func TestRevocationAfterTheResultDoesNotChangeTheRestoredResult(t *testing.T) {
 			break
 		}
 	}
+	require.NoError(t, member.ReportEvaluation(ctx, f.run, protocol.Evaluation{Version: 0, Loss: 3, BaseLoss: 3}))
 	require.NoError(t, member.ReportEvaluation(ctx, f.run, protocol.Evaluation{Version: 1, Loss: 9, BaseLoss: 3}))
 	_, err := operator.CreateBackup(ctx, backupDirectory, 0)
 	require.NoError(t, err)

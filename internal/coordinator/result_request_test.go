@@ -36,6 +36,7 @@ func TestRevocationOfTheFirstRequesterFailsNoOtherRequestForTheResult(t *testing
 		errs <- err
 	}()
 	require.NoError(t, operator.ChangeMember(ctx, protocol.MemberChange{Name: "firm 0", Action: protocol.ActionRevoke}))
+	require.NoError(t, evaluator.ReportEvaluation(ctx, f.run, protocol.Evaluation{Version: 0, Loss: 3, BaseLoss: 3}))
 	require.NoError(t, evaluator.ReportEvaluation(ctx, f.run, protocol.Evaluation{Version: 1, Loss: 2, BaseLoss: 3}))
 	require.NoError(t, <-errs)
 }

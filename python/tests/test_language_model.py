@@ -240,7 +240,9 @@ def test_fused_attention_has_correct_gradients_with_large_logits(large_logit_dir
 
 
 def test_attention_with_wrong_gradients_is_replaced(large_logit_directory, monkeypatch, caplog):
-    monkeypatch.setattr(attention, "_center_keys", lambda key: key)
+    # The error of uncentered keys depends on the processor, so the fused kernel's gradient of the keys is doubled.
+    is_fused = torch.backends.cuda.flash_sdp_enabled
+    monkeypatch.setattr(attention, "_center_keys", lambda key: key + is_fused() * (key - key.detach()))
     assert not check_loaded_trainer(large_logit_directory).uses_fast_kernels
     assert "using slower kernels" in caplog.text
 

@@ -119,7 +119,7 @@ func (m *merge) startSession(s *session) {
 		case err == nil:
 			monitoring.ObservePhase("aggregator_sums", m.closeTime)
 		case errors.Is(err, codec.ErrMalformed) && s.address != localAddress:
-			m.pool.excludeAggregator(s.worker, fmt.Sprintf("it returned malformed sums for %s (%v)", m.jobID, err))
+			m.pool.excludeAggregator(s, fmt.Sprintf("it returned malformed sums for %s (%v)", m.jobID, err))
 		case errors.Is(err, codec.ErrMalformed) && !s.isFinal: // A store has sent a wrong slice.
 			m.endPass()
 		case s.address == localAddress:
@@ -303,7 +303,7 @@ func (m *merge) excludeWrongAggregators() {
 		for _, result := range results {
 			if sender := result.session.worker; result.Checksum != m.getLastResult(partition).Checksum && !isWrong[sender] {
 				isWrong[sender] = true
-				m.pool.excludeAggregator(sender, "it returned wrong sums for "+m.jobID)
+				m.pool.excludeAggregator(result.session, "it returned wrong sums for "+m.jobID)
 			}
 		}
 	}

@@ -190,9 +190,9 @@ func (p *Pool) readVerifiedUpdates(ctx context.Context, partitioning *codec.Part
 	return updates, nil
 }
 
-func (p *Pool) excludeAggregator(excluded worker, reason string) {
+func (p *Pool) excludeAggregator(excluded *session, reason string) {
 	p.config.Logger.Error("aggregator excluded", "aggregator", excluded.address, "name", excluded.name, "reason", reason)
-	p.registry.excludeAggregator(excluded, reason)
+	p.registry.excludeAggregator(excluded.worker, excluded.startTime, reason)
 }
 
 func (p *Pool) recordSpeed(measured worker, isLate, isOvertaken bool) {

@@ -20,8 +20,6 @@ const (
 	// exclusionPeriod is how long an aggregator that returned wrong sums receives no partitions, unless the operator
 	// gives it a new certificate.
 	exclusionPeriod = time.Hour
-	// renewalMargin is the time before an exclusion from which a certificate counts as new.
-	renewalMargin = time.Minute
 	// An aggregator gets no partitions for initialBackoff once its replacements have overtaken it, or it fails a second merge.
 	// Each further late merge doubles that time, up to maximumLateCount, and each punctual one halves it.
 	initialBackoff   = 15 * time.Second
@@ -45,12 +43,13 @@ type registry struct {
 }
 
 type aggregatorRecord struct {
-	heartbeat       shard.Heartbeat
-	validityStart   int64
-	lastHeartbeat   time.Time
-	excludedUntil   time.Time
-	exclusionReason string
-	lateCount       int
+	heartbeat     shard.Heartbeat
+	validityStart int64
+	lastHeartbeat time.Time
+	// faultTime is the start of the session for which it is excluded.
+	faultTime, excludedUntil time.Time
+	exclusionReason          string
+	lateCount                int
 	// restartTime is that of the last restart that has ended a backoff.
 	backoffEnd, restartTime time.Time
 	// connectionProblem says why this coordinator cannot reach an aggregator whose heartbeats arrive.
@@ -84,7 +83,7 @@ func (r *registry) recordHeartbeat(certificate *x509.Certificate, message shard.
 	}
 	if start := certificate.NotBefore.Unix(); start > record.validityStart {
 		record.validityStart = start
-		if certificate.NotBefore.Add(identity.ClockTolerance + renewalMargin).After(record.excludedUntil.Add(-exclusionPeriod)) {
+		if issueTime := certificate.NotBefore.Add(identity.ClockTolerance); !issueTime.Before(record.faultTime.Truncate(time.Second)) {
 			record.excludedUntil = time.Time{}
 		}
 	}
@@ -126,11 +125,11 @@ func (r *registry) requestProbe(name string) {
 	}
 }
 
-func (r *registry) excludeAggregator(excluded worker, reason string) {
+func (r *registry) excludeAggregator(excluded worker, faultTime time.Time, reason string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if record := r.records[excluded.name]; record.validityStart == excluded.validityStart {
-		record.excludedUntil, record.exclusionReason = time.Now().Add(exclusionPeriod), reason
+		record.faultTime, record.excludedUntil, record.exclusionReason = faultTime, time.Now().Add(exclusionPeriod), reason
 		r.records[excluded.name] = record
 	}
 }

@@ -43,7 +43,7 @@ func TestOneCertificateIsOneAggregator(t *testing.T) {
 					require.False(t, time.Now().Before(exclusionEnd), "seed %d, step %d", seed, step)
 					require.NotEqual(t, honestAddress, hostile.address)
 					if hasWorked = true; random.IntN(4) == 0 {
-						pool.excludeAggregator(hostile, "wrong sums")
+						pool.excludeAggregator(&session{worker: hostile, startTime: time.Now()}, "wrong sums")
 						exclusionEnd = time.Now().Add(exclusionPeriod)
 					} else {
 						pool.recordSpeed(hostile, random.IntN(2) == 0, true)
@@ -64,11 +64,11 @@ func TestOnlyANewerCertificateEndsAnExclusion(t *testing.T) {
 		require.NoError(t, pool.RecordHeartbeat(shard.Heartbeat{Address: "127.0.0.1:1", Instance: fmt.Sprint(rand.Int())}, certificate))
 		return pool.registry.listWorkers(waitTimeout)
 	}
-	excluded := listWorkersAfter(-7200)[0]
+	excluded := &session{worker: listWorkersAfter(-7200)[0], startTime: now}
 	pool.excludeAggregator(excluded, "wrong sums")
 	require.Empty(t, listWorkersAfter(-7201))
 	require.Empty(t, listWorkersAfter(-7200))
-	require.Empty(t, listWorkersAfter(-3600), "it has had that certificate since an earlier renewal")
+	require.Empty(t, listWorkersAfter(-2), "it has had that certificate since an earlier renewal")
 	require.Len(t, listWorkersAfter(3), 1)
 	pool.excludeAggregator(excluded, "wrong sums of the earlier process")
 	require.Len(t, listWorkersAfter(3), 1)
