@@ -131,12 +131,13 @@ def test_paused_or_killed_process_blocks_the_updates_until_it_is_replaced(proces
         process = monitor._sweeper._processes[process_index]
         Path(PATHS[0]).unlink()
         wait_for_withdrawal(monitor)
-        wait_until(lambda: not is_blocked())
+        # A pass that overlaps the scan reports the deletion again, and its barrier lasts until the trainer's next scan.
+        wait_until(lambda: monitor.resolve_change() or not is_blocked())
         process._process.send_signal(signal.SIGSTOP)
         wait_until(is_blocked)
         process._process.kill()
         wait_until(lambda: monitor.resolve_change() or process not in monitor._sweeper._processes)
-        wait_until(lambda: not is_blocked())
+        wait_until(lambda: monitor.resolve_change() or not is_blocked())
         processes = monitor._sweeper._processes
     assert all(item._process.wait(20) for item in processes)
 
