@@ -25,6 +25,7 @@ func newRunCommand() *cobra.Command {
 		newRunControlCommand(protocol.ActionPause, "Let the open round finish, and open no further round"),
 		newRunControlCommand(protocol.ActionResume, "Continue a paused run"),
 		newRunControlCommand(protocol.ActionStop, "Close and publish the open round, and finish the run permanently"),
+		newRunControlCommand(protocol.ActionDeleteWeights, "Permanently delete the weights of a replaced run, including its result"),
 	)
 	return command
 }
@@ -270,6 +271,9 @@ func newRunControlCommand(action protocol.RunAction, summary string) *cobra.Comm
 		run, err := cluster.ControlRun(ctx, *selector, action)
 		if err != nil {
 			return err
+		}
+		if action == protocol.ActionDeleteWeights {
+			return printMessage(command, run, "Deleted the weights of run %q (%s).", run.Name, run.ID)
 		}
 		if err := cluster.ClearContinuation(run.Experiment); err != nil {
 			return err

@@ -11,7 +11,7 @@ import (
 const (
 	// emptyRoundLimit bounds the empty rounds that the retention settings do not count, and so their entries in Retained.
 	emptyRoundLimit = 4096
-	// replacedRunLimit bounds the replaced production runs that keep weights, and separately the replaced experiments.
+	// replacedRunLimit bounds the runs for which isDisposable holds.
 	replacedRunLimit = 4
 )
 
@@ -98,24 +98,42 @@ func (r *Run) archiveRun() {
 	r.Retained.PruneVersions(r.GetVersion(), r.Evaluation.GetSelection().BestVersion, r.Evaluation.Result.Version)
 }
 
-// replaceRun archives run. If more than replacedRunLimit runs of its kind then have weights, the one that was replaced first
-// loses them. Only one does, because earlier releases kept the weights of all.
+// replaceRun archives run. If more than replacedRunLimit runs are then disposable, the one that was replaced first loses its weights.
 func (s *State) replaceRun(run *Run, log auditor) {
 	run.recordContributions(s.Members)
 	run.archiveRun()
 	run.ReplacementIndex = len(s.Runs)
-	replaced := slices.DeleteFunc(slices.Clone(s.Runs), func(other *Run) bool {
-		return !other.IsArchived || (other.Experiment == "") != (run.Experiment == "") || len(other.Retained.Checkpoints) == 0
-	})
-	if len(replaced) <= replacedRunLimit {
-		return
+	disposable := slices.DeleteFunc(slices.Clone(s.Runs), func(other *Run) bool { return !other.isDisposable() })
+	if len(disposable) > replacedRunLimit {
+		slices.MinFunc(disposable, func(left, right *Run) int { return left.ReplacementIndex - right.ReplacementIndex }).deleteWeights(log)
 	}
-	oldest := slices.MinFunc(replaced, func(left, right *Run) int { return left.ReplacementIndex - right.ReplacementIndex })
-	clear(oldest.Retained.Checkpoints)
-	clear(oldest.Retained.Deltas)
-	oldest.Contributions, oldest.Activity.Members = nil, nil
-	oldest.Retained.CompressedEnd, oldest.CoordinateMap, oldest.CoordinateMapSize = CompressedCheckpoint{}, digest.Digest{}, 0
-	log(protocol.AuditRecord{Event: protocol.EventRunControlled, Run: oldest.ID, Detail: "delete weights"})
+}
+
+// isDisposable holds for a replaced experiment with weights whose result and best version are both version 0. It excludes
+// those of an earlier release, which may have delivered another version.
+func (r *Run) isDisposable() bool {
+	return r.IsArchived && !r.IsUpgraded && r.Experiment != "" && len(r.Retained.Checkpoints) > 0 &&
+		r.GetResult().Version == 0 && r.Evaluation.GetSelection().BestVersion == 0
+}
+
+// decideWeightDeletion decides protocol.ActionDeleteWeights.
+func (r *Run) decideWeightDeletion() (decision, error) {
+	switch {
+	case !r.IsArchived:
+		return decision{}, protocol.NewRefusal(protocol.CodeConflict,
+			"cannot delete the weights of run %q (%s), because no later run has replaced it; pass an id of `sparsemerge run list`", r.Name, r.ID)
+	case len(r.Retained.Checkpoints) == 0:
+		return decision{}, nil
+	}
+	return newEffect(r.deleteWeights), nil
+}
+
+func (r *Run) deleteWeights(log auditor) {
+	clear(r.Retained.Checkpoints)
+	clear(r.Retained.Deltas)
+	r.Contributions, r.Activity.Members = nil, nil
+	r.Retained.CompressedEnd, r.CoordinateMap, r.CoordinateMapSize = CompressedCheckpoint{}, digest.Digest{}, 0
+	log(protocol.AuditRecord{Event: protocol.EventRunControlled, Run: r.ID, Detail: string(protocol.ActionDeleteWeights)})
 }
 
 // FindCheckpoint returns the newest version up to limit that has a checkpoint.
@@ -179,8 +197,7 @@ func (r *Run) PlanDownload(version uint32, from *uint32) (protocol.DownloadPlan,
 		}
 	}
 	if len(r.Retained.Checkpoints) == 0 {
-		return plan, protocol.NewRefusal(protocol.CodeGone,
-			"run %q has no weights, because only the last %d replaced production runs and experiments keep theirs; use an export or a backup", r.Name, replacedRunLimit)
+		return plan, protocol.NewRefusal(protocol.CodeGone, "run %q has no weights, because they were deleted after its replacement; use an export or a backup", r.Name)
 	}
 	if !isUsable {
 		return plan, protocol.NewRefusal(protocol.CodeGone, "version %d is older than version_retention (%d rounds)", version, r.Settings.VersionRetention)

@@ -7,6 +7,7 @@ import (
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/comparison"
 )
 
 func TestEmptyRoundsDoNotGrowTheRetainedEntriesWithoutBound(t *testing.T) {
@@ -23,23 +24,26 @@ func TestEmptyRoundsDoNotGrowTheRetainedEntriesWithoutBound(t *testing.T) {
 	}
 }
 
-func TestOnlyTheRunsThatWereReplacedLastKeepTheirWeights(t *testing.T) {
+// createNextRun replaces the current run of experiment, if there is one, after recording resultVersion as its result.
+func createNextRun(t *testing.T, state *State, experiment string, resultVersion uint32) *Run {
+	t.Helper()
+	if previous := state.GetCurrentRun(experiment); previous != nil {
+		previous.Ending, previous.Evaluation.Result = protocol.RunFinished, &protocol.RunResult{Version: resultVersion}
+	}
+	number := byte(1 + len(state.Runs))
+	request := protocol.RunRequest{Run: protocol.RunID{number}, Name: experiment, IsExperiment: experiment != "", Checkpoint: digest.Digest{number}}
+	require.Nil(t, state.ApplyCommand(&Command{CreateRun: &CreateRun{Request: request, CheckpointSize: 1, CoordinateMap: digest.Digest{number, 1}}}).Refusal)
+	return state.GetCurrentRun(experiment)
+}
+
+func TestOnlyTheDisposableRunsThatWereReplacedLastKeepTheirWeights(t *testing.T) {
 	state := NewState()
-	createRun := func(experiment string) *Run {
-		if previous := state.GetCurrentRun(experiment); previous != nil {
-			previous.Ending, previous.Evaluation.Result = protocol.RunFinished, new(protocol.RunResult)
-		}
-		number := byte(1 + len(state.Runs))
-		request := protocol.RunRequest{Run: protocol.RunID{number}, Name: experiment, IsExperiment: experiment != "", Checkpoint: digest.Digest{number}}
-		require.Nil(t, state.ApplyCommand(&Command{CreateRun: &CreateRun{Request: request, CheckpointSize: 1, CoordinateMap: digest.Digest{number, 1}}}).Refusal)
-		return state.GetCurrentRun(experiment)
-	}
-	production, oldest, first := createRun(""), createRun("oldest"), createRun("trial")
-	createRun("")
+	production, oldest, first := createNextRun(t, state, "", 0), createNextRun(t, state, "oldest", 0), createNextRun(t, state, "trial", 0)
+	createNextRun(t, state, "", 0)
 	for range 40 {
-		createRun("trial")
+		createNextRun(t, state, "trial", 0)
 	}
-	createRun("oldest")
+	createNextRun(t, state, "oldest", 0)
 	for _, run := range []*Run{production, oldest} {
 		_, err := run.PlanDownload(0, nil)
 		require.NoError(t, err)
@@ -47,6 +51,29 @@ func TestOnlyTheRunsThatWereReplacedLastKeepTheirWeights(t *testing.T) {
 	_, err := first.PlanDownload(0, nil)
 	require.ErrorContains(t, err, "has no weights")
 	require.Len(t, state.ListBlobs(), 2*(len(state.ListCurrentRuns())+1+replacedRunLimit))
+}
+
+func TestOnlyTheOperatorDeletesAResult(t *testing.T) {
+	state := NewState()
+	upgraded := createNextRun(t, state, "upgraded", 0)
+	upgraded.IsUpgraded = true
+	createNextRun(t, state, "upgraded", 0)
+	unconfirmed := createNextRun(t, state, "trial", 0)
+	unconfirmed.Evaluation.Selection = &comparison.Selection{BestVersion: 1}
+	kept := []*Run{upgraded, unconfirmed}
+	for range 3 * replacedRunLimit {
+		kept = append(kept, createNextRun(t, state, "", 0), createNextRun(t, state, "improved", 1))
+		createNextRun(t, state, "trial", 0)
+	}
+	for _, run := range kept {
+		require.True(t, run.IsRetained(0), "run %s", run.ID)
+		for range 2 {
+			refusal := state.ApplyCommand(&Command{ControlRun: &ControlRun{Run: run.ID, Action: protocol.ActionDeleteWeights}}).Refusal
+			require.Equal(t, run.IsArchived, refusal == nil)
+			require.Equal(t, !run.IsArchived, run.IsRetained(0))
+		}
+	}
+	require.Len(t, state.ListBlobs(), 2*(len(state.ListCurrentRuns())+replacedRunLimit))
 }
 
 func TestLowerRetentionAppliesWithoutAPublication(t *testing.T) {

@@ -23,6 +23,8 @@ type Run struct {
 	IsArchived bool `json:"is_archived,omitzero"`
 	// ReplacementIndex is the index in State.Runs of the run that has replaced this one, or 0 if an earlier release did that.
 	ReplacementIndex int `json:"replacement_index,omitzero"`
+	// IsUpgraded is true if an earlier release created the run.
+	IsUpgraded bool `json:"is_upgraded,omitzero"`
 	// CoordinateMap is the blob that the specification names, or zero.
 	CoordinateMap     digest.Digest `json:"coordinate_map,omitzero"`
 	CoordinateMapSize int64         `json:"coordinate_map_size,omitzero"`
@@ -197,6 +199,8 @@ func (c *ControlRun) computeDecision(s *State, _ *Command) (decision, error) {
 	switch {
 	case err != nil:
 		return decision{}, err
+	case c.Action == protocol.ActionDeleteWeights:
+		return run.decideWeightDeletion()
 	case c.Action != protocol.ActionPause && c.Action != protocol.ActionResume && c.Action != protocol.ActionStop:
 		return decision{}, protocol.NewRefusal(protocol.CodeMalformed, "unknown run action %q", c.Action)
 	case run.Ending != "" && c.Action == protocol.ActionStop && run.IsStopped:

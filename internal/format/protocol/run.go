@@ -232,6 +232,8 @@ const (
 	ActionPause  RunAction = "pause"
 	ActionResume RunAction = "resume"
 	ActionStop   RunAction = "stop" // closes the open round, publishes it and finishes the run
+	// ActionDeleteWeights applies only to a replaced run, which keeps its manifests.
+	ActionDeleteWeights RunAction = "delete-weights"
 )
 
 // RunControl is the body of RouteControlRun.
