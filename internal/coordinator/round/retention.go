@@ -61,7 +61,7 @@ func (r *Run) retainRound(round *Round) {
 }
 
 func (r *Run) applyRetention() {
-	r.Retained.ApplyRetention(r.GetVersion(), r.Settings, r.Evaluation.listPinnedVersions()...)
+	r.Retained.ApplyRetention(r.GetVersion(), r.Settings, append(r.Evaluation.listPinnedVersions(), r.GetResult().Version)...)
 }
 
 // ApplyRetention drops what settings do not keep at version, except the pinned versions.

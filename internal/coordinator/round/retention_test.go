@@ -77,14 +77,24 @@ func TestOnlyTheOperatorDeletesAResult(t *testing.T) {
 }
 
 func TestLowerRetentionAppliesWithoutAPublication(t *testing.T) {
-	run := &Run{Settings: protocol.GetDefaultRunSettings(), Manifests: make([]digest.Digest, 4), Retained: NewRetained(protocol.BlobReference{}, protocol.BlobReference{})}
-	for version := uint32(1); version <= 3; version++ {
-		run.Retained.Deltas[version], run.Retained.Payloads[version] = protocol.BlobReference{Digest: digest.Digest{1}}, make([]RetainedUpdate, 1)
+	for _, ending := range []protocol.RunState{"", protocol.RunStopping, protocol.RunFinished, protocol.RunRestored} {
+		run := &Run{Settings: protocol.GetDefaultRunSettings(), Manifests: make([]digest.Digest, 10), Retained: NewRetained(protocol.BlobReference{}, protocol.BlobReference{})}
+		for version := uint32(1); version <= run.GetVersion(); version++ {
+			run.Retained.Deltas[version], run.Retained.Payloads[version] = protocol.BlobReference{Digest: digest.Digest{1}}, make([]RetainedUpdate, 1)
+			run.Retained.Checkpoints[version] = protocol.BlobReference{}
+		}
+		if run.Ending, run.IsStopped = ending, ending == protocol.RunStopping; ending == protocol.RunFinished {
+			run.Evaluation.Result = &protocol.RunResult{Version: 2}
+		}
+		result, update := run.GetResult(), protocol.RunUpdate{Previous: run.Settings, Settings: run.Settings}
+		update.Settings.PayloadRetention, update.Settings.VersionRetention = 1, 2
+		state := NewState()
+		state.Runs = []*Run{run}
+		require.Nil(t, state.ApplyCommand(&Command{UpdateRun: &UpdateRun{Update: update}}).Refusal, ending)
+		require.Len(t, run.ListPayloads(0), 1)
+		require.False(t, run.IsRetained(3))
+		require.True(t, run.IsRetained(result.Version))
+		require.Equal(t, result, run.GetResult())
+		require.Equal(t, ending, run.Ending)
 	}
-	update := protocol.RunUpdate{Previous: run.Settings, Settings: run.Settings}
-	update.Settings.PayloadRetention = 1
-	state := NewState()
-	state.Runs = []*Run{run}
-	require.Nil(t, state.ApplyCommand(&Command{UpdateRun: &UpdateRun{Update: update}}).Refusal)
-	require.Len(t, run.ListPayloads(0), 1)
 }

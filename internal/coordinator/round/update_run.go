@@ -12,7 +12,8 @@ import (
 
 const alternative = "export the adapter and create a new run from it"
 
-// UpdateRun replaces the settings of a run from the next round on. It reopens a run that has reached its rounds or its duration.
+// UpdateRun replaces the settings of a run from the next round on. It reopens a run that has reached its rounds or its duration,
+// unless only the retention changes, which a stopped or restored run accepts too.
 type UpdateRun struct {
 	Run    protocol.RunID     `json:"run"`
 	Update protocol.RunUpdate `json:"update"`
@@ -26,11 +27,13 @@ func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
 	if run.IsArchived {
 		return decision{}, protocol.NewRefusal(protocol.CodeConflict, "cannot update run %q, because a later run exists", run.Name)
 	}
-	if err := run.checkUpdate(c.Update); err != nil {
-		return decision{}, err
-	}
-	if err := cmp.Or(s.checkMinimum(run, c.Update.Settings), s.checkPrivateExtension(run, c.Update.Settings)); err != nil {
-		return decision{}, err
+	withRetention := run.Settings
+	withRetention.PayloadRetention, withRetention.VersionRetention = c.Update.Settings.PayloadRetention, c.Update.Settings.VersionRetention
+	keepsEnding := run.Ending != "" && c.Update == protocol.RunUpdate{Previous: run.Settings, Settings: withRetention}
+	if !keepsEnding {
+		if err := cmp.Or(run.checkUpdate(c.Update), s.checkMinimum(run, c.Update.Settings), s.checkPrivateExtension(run, c.Update.Settings)); err != nil {
+			return decision{}, err
+		}
 	}
 	return newEffect(func(log auditor) {
 		firstRound := run.GetVersion() + 1
@@ -46,8 +49,10 @@ func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
 		if c.Update.Settings.DurationSeconds != run.Settings.DurationSeconds {
 			run.PlannedRoundCount = 0
 		}
-		run.Settings, run.Ending, run.Evaluation.Result = c.Update.Settings, "", nil
-		run.SettingsRevision++
+		if run.Settings = c.Update.Settings; !keepsEnding {
+			run.Ending, run.Evaluation.Result = "", nil
+			run.SettingsRevision++
+		}
 		run.applyRetention() // Full disks take no publication.
 	}), nil
 }
