@@ -99,6 +99,14 @@ func TestLoweringTheMinimumIsNotAdvisedOnceEveryMemberHasWithdrawn(t *testing.T)
 	}), "every active member has withdrawn")
 }
 
+func TestARunThatWaitsBecauseOfDeclinersNamesThem(t *testing.T) {
+	status := protocol.Status{Runs: []protocol.RunStatus{{State: protocol.RunWaiting, Settings: protocol.GetDefaultRunSettings()}}}
+	for index := range 40 {
+		status.Members = append(status.Members, protocol.MemberStatus{State: protocol.MemberActive, Withdrawn: index < 30, Declining: index < 30})
+	}
+	require.Contains(t, DescribeMissingMembers(status), "The 30 members that decline it raise its derived minimum_updates")
+}
+
 func TestWeightLimitIsReportedWhileTheRunIsPaused(t *testing.T) {
 	for state, expectedCount := range map[protocol.RunState]int{protocol.RunPaused: 1, protocol.RunFinished: 0} {
 		report := NewReport(Observation{HasQuorum: true, Status: protocol.Status{

@@ -19,6 +19,7 @@ func convertFormat6(state *format6.State) (*round.State, error) {
 	if err != nil {
 		return nil, err
 	}
+	convertDeclines(converted)
 	convertRoundTerms(state, converted)
 	convertActivity(state, converted)
 	for index, run := range converted.Runs {

@@ -5,6 +5,17 @@ import (
 	"sparsemerge/internal/coordinator/round"
 )
 
+// convertDeclines keeps the members that decline a run out of its members, as format 6 did. They would otherwise raise a
+// derived minimum_updates beyond the members that train, and a run cannot lower it.
+func convertDeclines(state *round.State) {
+	for _, run := range state.Runs {
+		for member, participant := range run.Participants {
+			participant.HasLegacyDecline = participant.IsDeclining && !participant.IsAway
+			run.Participants[member] = participant
+		}
+	}
+}
+
 // convertRoundTerms gives each unpublished round the sets and the quorum share that format 6 derived at each use.
 func convertRoundTerms(previous *format6.State, state *round.State) {
 	for index, run := range state.Runs {

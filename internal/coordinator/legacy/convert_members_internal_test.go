@@ -1,11 +1,13 @@
 package legacy
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/coordinator/legacy/format6"
+	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -25,4 +27,30 @@ func TestAnOpenRoundOfFormat6KeepsItsTerms(t *testing.T) {
 	current := converted.Runs[0].Round
 	require.Equal(t, [][]uint32{{1, 2, 3, 4, 5}, {1, 2, 3, 5}, {1}}, [][]uint32{current.Members.ListMembers(), current.Present.ListMembers(), current.Limited.ListMembers()})
 	require.Equal(t, 60, current.QuorumPercent)
+}
+
+func TestAnUpgradeKeepsTheMemberCountWhoeverHasWithdrawn(t *testing.T) {
+	withdrawals := []format6.Participant{{}, {IsWithdrawn: true}, {IsWithdrawn: true, IsDeclining: true, IsAway: true}, {IsWithdrawn: true, IsDeclining: true}}
+	for seed := range uint64(50) {
+		random, state := rand.New(rand.NewPCG(seed, 1)), format6.NewState()
+		for id := range uint32(10 + seed) {
+			state.Members = append(state.Members, &format6.Member{ID: id + 1, State: protocol.MemberActive})
+		}
+		state.ApplyCommand(&format6.Command{CreateRun: &format6.CreateRun{Request: protocol.RunRequest{Settings: protocol.GetDefaultRunSettings()}}})
+		for _, member := range state.Members {
+			state.Runs[0].Participants[member.ID] = withdrawals[random.IntN(len(withdrawals))]
+		}
+		state.Runs[0].Participants[1] = withdrawals[3]
+		rosterCount, availableCount, _ := state.CountRunMembers(state.Runs[0])
+
+		converted, err := convertFormat6(state)
+		require.NoError(t, err)
+		run := converted.Runs[0]
+		require.Len(t, converted.ListRunMembers(run), availableCount, "seed %d", seed)
+		require.Len(t, run.ListRoster(converted.ListRunMembers(run)), rosterCount, "seed %d", seed)
+
+		converted.ApplyCommand(&round.Command{Withdraw: &round.Withdraw{Member: 1, IsRejoin: true}})
+		converted.ApplyCommand(&round.Command{Withdraw: &round.Withdraw{Member: 1, IsDecline: true}})
+		require.Len(t, converted.ListRunMembers(run), availableCount+1, "seed %d: a later refusal counts", seed)
+	}
 }

@@ -14,10 +14,10 @@ import "sparsemerge/internal/format/protocol"
 const offlineRoundCount = 3
 
 // HasMember reports whether member belongs to the run. One that is away, silent or declining does. One that is suspended,
-// has withdrawn for good, or has enrolled during the run and not caught up yet does not.
+// has withdrawn for good, has a legacy decline, or has enrolled during the run and not caught up yet does not.
 func (r *Run) HasMember(member *Member) bool {
 	participant := r.Participants[member.ID]
-	return member.State == protocol.MemberActive && r.IncludesMember(member.ID) && !participant.IsJoining && (!participant.IsWithdrawn || participant.IsDeclining)
+	return member.State == protocol.MemberActive && r.IncludesMember(member.ID) && !participant.IsJoining && !participant.HasLegacyDecline && !r.hasDeparted(member.ID)
 }
 
 // AdmitsMember reports whether member belongs to the roster of the round that follows the newest version.

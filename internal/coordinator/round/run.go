@@ -99,6 +99,8 @@ type Participant struct {
 	WithdrawalReason string `json:"withdrawal_reason,omitzero"`
 	// IsDeclining is true if the member may end its withdrawal.
 	IsDeclining bool `json:"is_declining,omitzero"`
+	// HasLegacyDecline is true until the end of a refusal that predates format 7, in which it left the run's members.
+	HasLegacyDecline bool `json:"has_legacy_decline,omitzero"`
 	// IsAway is true if that withdrawal is an ordinary absence.
 	IsAway bool `json:"is_away,omitzero"`
 	// Logged counts the audit records that the member has caused since the run's last publication.

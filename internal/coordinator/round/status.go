@@ -51,7 +51,7 @@ func (r *Run) addParticipation(status *protocol.MemberStatus) {
 	status.SavedCount, status.EligibleCount, status.LastSavedRound = contribution.SavedCount, contribution.EligibleCount, contribution.LastSavedRound
 	status.LongestMissedStreak, status.StateLossCount = contribution.LongestMissedStreak, participant.StateLossCount
 	status.Withdrawn, status.Away, status.WithdrawalReason = participant.IsWithdrawn, participant.IsAway, participant.WithdrawalReason
-	status.Declining, status.IsJoining = participant.IsDeclining, participant.IsJoining
+	status.Declining, status.IsJoining = participant.IsDeclining && !participant.HasLegacyDecline, participant.IsJoining
 	status.LossGain, status.WeightLimited = contribution.LossGain, r.Screening.State.IsWeightLimited(status.ID)
 	if participant.LastSavedRound > r.GetVersion() {
 		status.EligibleCount++ // SavedCount already includes the unpublished round.

@@ -67,6 +67,7 @@ func (r *Run) cancelWithdrawal(member uint32) {
 	if r.Participants[member].IsWithdrawn {
 		r.changeParticipant(member, func(participant *Participant) {
 			participant.IsWithdrawn, participant.IsDeclining, participant.IsAway, participant.WithdrawalReason = false, false, false, ""
+			participant.HasLegacyDecline = false
 		})
 	}
 }

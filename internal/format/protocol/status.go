@@ -182,7 +182,7 @@ type MemberStatus struct {
 	WithdrawalReason string `json:"withdrawal_reason,omitempty"`
 	// Away is true with Withdrawn if the member has announced an ordinary absence, which ends once it trains again.
 	Away bool `json:"away,omitempty"`
-	// Declining is true with Withdrawn if the withdrawal is temporary.
+	// Declining is true with Withdrawn if the withdrawal is temporary, and the member still counts as one of the run's.
 	Declining bool `json:"declining,omitempty"`
 	// IsJoining is true if the member has enrolled during the run, and has not been ready yet.
 	IsJoining bool `json:"joining,omitempty"`
