@@ -1,6 +1,7 @@
 package policy_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -75,10 +76,14 @@ func TestNoMinoritySteersARunWhoeverIsAway(t *testing.T) {
 				}
 				descriptor := s.run.Round.Descriptor
 				require.Equal(t, minimumUpdates, descriptor.MinimumUpdates, "seed %d", seed)
+				// Otherwise the run is that of TestTheBoundsFollowThePresentMembersIfTheOthersNeverReport.
+				hasHonestMember := slices.ContainsFunc(honest, func(member uint32) bool {
+					return s.run.Round.Present.HasMember(member) || s.run.Participants[member].Statistics.Magnitude > 0
+				})
 				for name, ratio := range map[string]float64{"norm": descriptor.Plan.NormBound / first.NormBound, "entry": descriptor.Plan.EntryBound / first.EntryBound} {
-					require.True(t, ratio <= margin && ratio >= 1/margin/firstRoundMargin, "seed %d: the %s bound moved by a factor of %g", seed, name, ratio)
+					require.True(t, !hasHonestMember || (ratio <= margin && ratio >= 1/margin/firstRoundMargin), "seed %d: the %s bound moved by a factor of %g", seed, name, ratio)
 				}
-				require.LessOrEqual(t, descriptor.Plan.Step/first.Step, margin, "seed %d", seed)
+				require.True(t, !hasHonestMember || descriptor.Plan.Step/first.Step <= margin, "seed %d", seed)
 				if s.runRound() {
 					savedRoundCount++
 				}
@@ -88,6 +93,32 @@ func TestNoMinoritySteersARunWhoeverIsAway(t *testing.T) {
 				require.GreaterOrEqual(t, savedRoundCount, 3, "seed %d", seed)
 			}
 		}
+	}
+}
+
+// The members that are not present have never reported, and the others' residuals are far from the recipe's estimate.
+func TestTheBoundsFollowThePresentMembersIfTheOthersNeverReport(t *testing.T) {
+	for seed := range uint64(24) {
+		s := newSimulatedRun(t, seed, 12+4*int(seed))
+		learning := &s.run.Settings.Learning
+		learning.AnnealFraction, learning.Gain, learning.LearningRate, learning.PartitionPeriod = 0, 3, typicalDeviation/3, 1
+		members, factor := s.state.ListRunMembers(s.run), []float64{0.002, 50}[seed%2]
+		_, minimumUpdates := s.run.Settings.ComputeQuorum(len(members))
+		presentCount := minimumUpdates + s.random.IntN(len(members)/2-minimumUpdates)
+		s.openRound()
+		for index, member := range members {
+			if index < presentCount {
+				s.deviations[member] = factor * typicalDeviation
+			} else {
+				s.setAttendance(member, attendanceAway+attendance(s.random.IntN(int(attendanceCount-1))))
+			}
+		}
+		for index := range 5 {
+			require.True(t, s.runRound() || index < 2, "seed %d: round %d is empty", seed, index+1)
+		}
+		plan, report := s.run.Round.Descriptor.Plan, s.run.Participants[1].Statistics
+		require.InEpsilon(t, learning.EntryBoundRatio*float64(report.Magnitude), plan.EntryBound, 0.2, "seed %d", seed)
+		require.InEpsilon(t, learning.NormBoundRatio*float64(report.Norm), plan.NormBound, 0.2, "seed %d", seed)
 	}
 }
 

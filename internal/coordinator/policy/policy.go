@@ -73,7 +73,7 @@ func buildRecipeInput(run *round.Run, next *round.Round, weights map[uint32]uint
 			Weight: weights[member], Reported: participant.SavedCount > 0 || participant.Statistics != round.Statistics{},
 			Magnitude: float64(participant.Statistics.Magnitude), Norm: float64(participant.Statistics.Norm),
 		}
-		if !next.Present.HasMember(member) {
+		if report.IsPresent = next.Present.HasMember(member); !report.IsPresent {
 			report.EarlierEstimate = participant.EstimatedMagnitude
 		}
 		if next.Roster[member] > 0 {

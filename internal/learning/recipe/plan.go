@@ -50,6 +50,8 @@ const (
 type Statistics struct {
 	Weight   uint32
 	Reported bool
+	// IsPresent is true if the member counts for the round's quorum.
+	IsPresent bool
 	// Magnitude and Norm are the median absolute value and the L2 norm of the selected entries, unweighted and unclipped.
 	Magnitude, Norm float64
 	// EarlierEstimate, unless 0, is EstimateInitialMagnitude for the round of an old report. Such a report is scaled as the
@@ -133,14 +135,18 @@ type reportSet struct {
 	// roster is a part of all. memberCount also counts the run's members without a report.
 	roster, all []float64
 	memberCount int
+	// isComplete is true if every present member has a report, and one is present.
+	isComplete bool
 }
 
 // collectReports omits a magnitude of 0, which comes from an empty residual.
 func (i RoundInput) collectReports(estimate float64) (magnitudes, norms reportSet) {
 	members := slices.Concat(i.Members, i.OtherMembers)
 	magnitudes.memberCount, norms.memberCount = len(members), len(members)
+	isComplete := slices.ContainsFunc(members, func(member Statistics) bool { return member.IsPresent })
 	for index, member := range members {
 		if !member.Reported || member.Magnitude <= 0 {
+			isComplete = isComplete && !member.IsPresent
 			continue
 		}
 		factor := estimate / cmp.Or(member.EarlierEstimate, estimate)
@@ -149,20 +155,27 @@ func (i RoundInput) collectReports(estimate float64) (magnitudes, norms reportSe
 			magnitudes.roster, norms.roster = append(magnitudes.roster, factor*member.Magnitude), append(norms.roster, factor*member.Norm)
 		}
 	}
+	magnitudes.isComplete, norms.isComplete = isComplete, isComplete
 	return magnitudes, norms
 }
 
 // combineReports returns the median of the roster's reports. A minority can be most of those, so it is kept near the median
 // of all the run's members, in which each missing report counts as estimate. Until most have reported, the true value may
 // be margin times estimate.
+//
+// Members that are not present may never report. So once the set is complete, a missing report counts as the value within
+// the range of all reports that is nearest to estimate. One honest report keeps that between estimate and the honest range.
 func (r reportSet) combineReports(estimate, margin float64) float64 {
-	if len(r.all) <= r.memberCount/minimumReportingDivisor {
+	if !r.isComplete && len(r.all) <= r.memberCount/minimumReportingDivisor {
 		return margin * estimate
 	}
 	if 2*len(r.all) > r.memberCount {
 		margin = 1
 	}
 	computeMemberMedian := func(missing float64) float64 {
+		if r.isComplete {
+			missing = clampValue(missing, slices.Min(r.all), slices.Max(r.all))
+		}
 		return statistics.ComputeMedian(append(slices.Repeat([]float64{missing}, r.memberCount-len(r.all)), r.all...))
 	}
 	lowest, highest := computeMemberMedian(estimate), computeMemberMedian(margin*estimate)

@@ -1,0 +1,15 @@
+# Members that never reported pinned the step and the bounds
+
+An independent model that tested the two sets of members found it before the release. With 11 of 20 members away or declining from round 1, the step and the bounds stayed near the recipe's estimate.
+Smaller residuals left rounds empty, and larger ones were clipped. 0.6.0 followed the reports.
+
+**Cause.** Each missing report counted as the estimate, so half of the members fixed the median for as long as they did not report.
+
+**Fix.** Once every present member has reported, a missing report counts as the value nearest to the estimate within the range of all reports. One honest report keeps it between the estimate and the honest range.
+
+**Cost.** Nine honest members that train alone from the start send the same as nine hostile ones, so no rule follows the former and not the latter. Such a minority now sets the bounds until an honest member is present or has reported.
+It supplies the whole mean in those rounds anyway, and `delta_bound` still applies. An offline member that returns can meet those bounds in one round.
+
+**Left.** While half have not reported, one report near the estimate, or a present member without one, still pins the step. Rounds that are empty for that reason are followed by a finer one.
+
+**Test.** `TestTheBoundsFollowThePresentMembersIfTheOthersNeverReport`. `TestNoMinoritySteersARunWhoeverIsAway` checks all other rounds.
