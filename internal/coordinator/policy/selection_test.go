@@ -223,6 +223,39 @@ func TestAbsentMembersKeepTheirVotes(t *testing.T) {
 	}
 }
 
+func TestVotersOfAnOpenExperimentAreTheMembersThatOptIn(t *testing.T) {
+	for name, c := range map[string]struct {
+		experiment      string
+		members         round.MemberSet
+		optedInCount    uint32
+		expectedVersion uint32
+	}{
+		"open experiment":          {experiment: "x", optedInCount: 2, expectedVersion: 10},
+		"later voters fall silent": {experiment: "x", optedInCount: 4},
+		"experiment with members":  {experiment: "x", members: round.NewMemberSet([]uint32{1, 2, 3, 4, 5}), optedInCount: 2},
+		"production":               {optedInCount: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := newEvaluatedRun(t, 5)
+			e.run.Experiment, e.run.Members = c.experiment, c.members
+			e.markAbsent(3, 4, 5)
+			e.trainVersions(10, func(member, version uint32) float64 {
+				if member <= 2 || (member <= c.optedInCount && version == 3) {
+					return computeHealthyLoss(member, version)
+				}
+				return 0
+			})
+			e.stopRun()
+			e.recordTimeout()
+			result := e.run.GetResult()
+			require.Equal(t, c.expectedVersion == 0, result.IsUndecided)
+			if !result.IsUndecided {
+				require.Equal(t, c.expectedVersion, result.Version)
+			}
+		})
+	}
+}
+
 func TestOutageGivesAMinorityNoMajority(t *testing.T) {
 	e := newEvaluatedRun(t, 5)
 	e.trainVersions(2, computeHealthyLoss)

@@ -9,6 +9,14 @@ func (r *Run) hasDeparted(member uint32) bool {
 	return participant.IsWithdrawn && !participant.IsDeclining
 }
 
+// hasIgnoredExperiment reports whether the run is an experiment that is open to all members, and has trained without any
+// contact from member. Members opt in to an experiment, so such a member is no voter until it does.
+func (r *Run) hasIgnoredExperiment(member uint32) bool {
+	participant := r.Participants[member]
+	hasOptedIn := !participant.IsAbsent || participant.IsWithdrawn || participant.SavedCount > 0 || r.Evaluation.SampleCounts[member] > 0
+	return r.Experiment != "" && r.Members == nil && r.TrainedRoundCount > 0 && !hasOptedIn
+}
+
 func isSuspendedOrRevoked(member *Member) bool {
 	return member.State == protocol.MemberSuspended || member.State == protocol.MemberRevoked || member.EnrolsSuspended
 }
@@ -16,7 +24,7 @@ func isSuspendedOrRevoked(member *Member) bool {
 // AddVoters makes a voter of every member of run, which must not have ended.
 func (s *State) AddVoters(run *Run) {
 	for _, member := range s.ListRunMembers(run) {
-		if !run.Evaluation.Voters[member] {
+		if !run.Evaluation.Voters[member] && !run.hasIgnoredExperiment(member) {
 			run.Evaluation.Voters[member] = true
 			run.Evaluation.Revision++
 		}
@@ -26,7 +34,7 @@ func (s *State) AddVoters(run *Run) {
 // removeDepartedVoters follows the publication of round. A member still votes on the last version that it has trained.
 func (r *Run) removeDepartedVoters(round *Round) {
 	for member := range r.Evaluation.Voters {
-		if _, isSaved := round.Saved[member]; len(round.Saved) > 0 && !isSaved && r.hasDeparted(member) {
+		if _, isSaved := round.Saved[member]; len(round.Saved) > 0 && !isSaved && (r.hasDeparted(member) || r.hasIgnoredExperiment(member)) {
 			delete(r.Evaluation.Voters, member)
 			r.Evaluation.Revision++
 		}
