@@ -66,6 +66,8 @@ def list_private_texts(corpus, are_distinct=False):
 
 def test_every_passage_is_stored_with_bounded_memory(tmp_path, database_path, monkeypatch):
     monkeypatch.setattr("sparsemerge.documents.corpus_scan.PASSAGE_LENGTH", 40)
+    # With more cores, a slow conversion moves to other processes, whose buffer of results is larger than this table.
+    monkeypatch.setattr("sparsemerge.documents.parallel_reading.count_cores", lambda: 1)
     write_records(tmp_path / "all.jsonl", range(100), "x" * 2000)
     scan_corpus(database_path)  # Loads the encoding detector's tables.
     texts = ("".join(f"{start + index:040}" for index in range(520)) for start in range(0, 260_000, 520))

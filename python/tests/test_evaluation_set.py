@@ -306,9 +306,7 @@ def test_each_corpus_of_a_member_has_the_same_set(directory, lost_name):
     assert scan_run(directory) == scan_sides() == [set(range(400)) - evaluation, evaluation]
 
 
-def test_experiment_with_another_set_neither_trains_on_the_set_of_the_member_nor_evaluates_what_it_has_trained_on(
-    monkeypatch,
-):
+def test_experiment_keeps_its_own_set_and_does_not_train_on_that_of_the_member(monkeypatch):
     monkeypatch.setattr(evaluation_set, "PASSAGE_COUNT", 5)
     replace_contracts(TEXTS)
     _, evaluation = scan_sides()
@@ -318,8 +316,20 @@ def test_experiment_with_another_set_neither_trains_on_the_set_of_the_member_nor
     _, old_evaluation = scan_run("old")
     shutil.copytree("old", "member/experiments/other")
     assert old_evaluation - evaluation
-    assert scan_run("member/experiments/other") == [set(range(400)) - evaluation, evaluation & old_evaluation]
+    assert scan_run("member/experiments/other") == [set(range(400)) - evaluation - old_evaluation, old_evaluation]
     assert scan_sides()[1] == evaluation
+
+
+@pytest.mark.parametrize("is_held_out", [False, True])
+def test_experiment_on_a_part_of_the_data_does_not_change_the_set_of_the_member(is_held_out):
+    replace_contracts(TEXTS)
+    _, evaluation = scan_sides()
+    replace_contracts(MORE_TEXTS)
+    expected = scan_sides()
+    replace_contracts([MORE_TEXTS[min(evaluation)]] if is_held_out else MORE_TEXTS[len(TEXTS) :])
+    assert bool(scan_run("member/experiments/part")[1]) != is_held_out
+    replace_contracts(MORE_TEXTS)
+    assert scan_sides() == scan_run("member/experiments/whole") == expected
 
 
 def test_contracts_with_many_records_are_held_out():

@@ -29,6 +29,8 @@ from sparsemerge.agent.send_barrier import SendBarrier
 from sparsemerge.commands.corpus_monitor import monitor_corpus
 from sparsemerge.commands.scan import store_exclusions
 from sparsemerge.documents import storage
+from sparsemerge.documents.corpus import Corpus
+from sparsemerge.documents.fingerprints import compute_fingerprints
 from sparsemerge.errors import ContractWithdrawnError, SparsemergeError
 from sparsemerge.run_directory import get_run_directory
 
@@ -219,7 +221,6 @@ def test_field_of_one_record_withholds_its_contract_and_the_copies_of_its_record
     assert print_texts(capfd, exclude=["by=Acme"]) == scan_texts("by=Acme") == PUBLIC
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unchanged table is not read again for a new record")
 def test_later_record_that_excludes_a_contract_withholds_the_copies_of_its_records_in_another_file():
     write_records("data/a.jsonl", [{"contract": "K-1", "text": SECRET}, {"text": "x", "by": "Acme"}])
     write_text("data/copy.txt", SECRET)
@@ -244,6 +245,25 @@ def test_excluded_text_is_found_inside_escaped_json(depth):
         secret = json.dumps({"text": secret})
     write_text("data/a.jsonl", f"The tool returned {secret}")
     assert scan_texts("Litigation") == PUBLIC
+
+
+def test_fingerprints_of_escaped_text_include_those_that_earlier_releases_stored():
+    text, key = json.dumps(SECRET.replace("secret", "тайна")), bytes(32)
+    stored, current = (compute_fingerprints({"text": item}, key) for item in (text.replace("\\", " "), text))
+    assert current[: len(stored)].tolist() == stored.tolist()
+
+
+def test_partial_scan_reads_the_copy_of_a_deleted_conversation():
+    messages = [{"role": "user", "content": "Fee?"}, {"role": "assistant", "content": "None."}]
+    for name in "ab":
+        write_records(f"data/{name}.jsonl", [{"messages": messages}])
+    Path("member").mkdir(exist_ok=True)
+    with contextlib.closing(Corpus(Path("member/corpus.sqlite"))) as corpus:
+        roots = [Path("data/a.jsonl"), Path("data/b.jsonl")]
+        corpus.scan_files(roots)
+        roots[0].write_text('{"text": "No conversation."}')
+        corpus.scan_files(roots, paths=[bytes(roots[0].resolve())])
+        assert corpus.count_contracts("chat") == 1
 
 
 @pytest.mark.parametrize("change", ["edit", "deletion of the first copy"])

@@ -60,14 +60,17 @@ class CorpusScan:
     def __init__(self, database: CorpusDatabase, selection: Selection) -> None:
         self._database, self._selection = database, selection
         self._removed_digests = list[int]()
-        self._has_outdated_files = False
+        self._outdated_paths = list[bytes]()
         self._file, self._commit_time = _OpenFile(), time.monotonic()
         self._read_counts = dict[Path, int]()  # Of the unchanged files whose reading was interrupted.
 
     def read_files(self, may_be_read: Callable[[bytes], bool]) -> None:
         """Reads new and changed files, and forgets removed and excluded ones. Reports each that may not be read."""
         self._read_changed_files(may_be_read)
-        if self._has_outdated_files:
+        if self._outdated_paths:
+            if self._selection.paths is not None:
+                self._selection.set_paths(self._outdated_paths)
+                self._selection.record_covered_files()
             self._read_changed_files(may_be_read)
 
     def _read_changed_files(self, may_be_read: Callable[[bytes], bool]) -> None:
@@ -138,8 +141,9 @@ class CorpusScan:
         """Without the file that has supplied the other fields of a conversation, its copies must be read again."""
         condition = """contract IN (
             SELECT id FROM contracts WHERE objective = 'chat' AND id NOT IN (SELECT contract FROM chat_sources))"""
-        query = f"UPDATE files SET signature = NULL WHERE id IN (SELECT file FROM copies WHERE {condition})"
-        self._has_outdated_files = self._database.execute(query).rowcount > 0
+        has_copy = f"id IN (SELECT file FROM copies WHERE {condition})"
+        self._outdated_paths = [path for (path,) in self._database.execute(f"SELECT path FROM files WHERE {has_copy}")]
+        self._database.execute(f"UPDATE files SET signature = NULL WHERE {has_copy}")
         self._database.execute(f"DELETE FROM copies WHERE {condition}")
 
     def _delete_unused_contracts(self) -> None:

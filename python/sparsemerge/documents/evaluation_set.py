@@ -39,16 +39,16 @@ IN_GROUP = "objective = ? AND group_key = ?"
 def split_new_contracts(database: CorpusDatabase, key: bytes, stored_rows: list[Row] | None) -> None:
     """Sets each missing `is_held_out`. `key` is that of the fingerprints, and `stored_rows` are the member's set."""
     execute = database.execute
-    is_replaced = stored_rows is not None and _replace_set(database, stored_rows)
+    is_extended = stored_rows is not None and _extend_set(database, stored_rows)
     query = "SELECT DISTINCT objective FROM contracts WHERE ? OR is_held_out IS NULL"
-    for (objective,) in execute(query, [is_replaced]).fetchall():
+    for (objective,) in execute(query, [is_extended]).fetchall():
         _hold_out_known_contracts(database, objective)
         query = f"SELECT count(DISTINCT group_key) FROM contracts WHERE objective = ? AND is_held_out = {EVALUATION}"
         if (present_count := database.query_number(query, objective)) < MINIMUM_CONTRACT_COUNT:
             _add_contracts(database, objective, _list_candidates(database, objective, is_empty=not present_count))
         else:
             _add_contracts(database, objective, _list_successors(database, objective))
-        if is_replaced:  # All contracts are compared with the new set. One that this run has trained on is not used.
+        if is_extended:  # All contracts are compared with the new set. One that this run has trained on is not used.
             query = f"UPDATE contracts SET is_held_out = {OVERLAP} WHERE objective = ? AND is_held_out = {TRAINING}"
             execute(query, [objective])
         _drop_overlaps(database, objective, key)
@@ -68,19 +68,12 @@ def _compute_identity(digest: int, objective: str, group_key: int, content: byte
     return objective, group_key if group_key != digest else None, content[: FINGERPRINT_TYPE.itemsize]
 
 
-def _replace_set(database: CorpusDatabase, rows: list[Row]) -> bool:
-    """Adopts the `rows` that another run has stored. Returns whether they have other contracts."""
-    if (own_rows := database.execute(SELECT_ROWS).fetchall()) == rows:
-        return False
-    own_identities, identities = ({_compute_identity(*row): row for row in items} for items in (own_rows, rows))
-    if own_identities.keys() == identities.keys():  # That run has other redactions or common text.
-        return False
-    database.execute("DELETE FROM evaluation_contracts")
+def _extend_set(database: CorpusDatabase, rows: list[Row]) -> bool:
+    """Adds the `rows` that another run has stored. Returns whether any was missing."""
+    identities = {_compute_identity(*row) for row in database.execute(SELECT_ROWS)}
+    missing_rows = [row for row in rows if _compute_identity(*row) not in identities]
     query = "INSERT OR IGNORE INTO evaluation_contracts VALUES (?, ?, ?, ?)"
-    database.executemany(query, [own_identities.get(_compute_identity(*row), row) for row in rows])
-    database.execute(f"""UPDATE contracts SET is_held_out = {OVERLAP}
-        WHERE is_held_out = {EVALUATION} AND digest NOT IN (SELECT digest FROM evaluation_contracts)""")
-    return True
+    return database.executemany(query, missing_rows).rowcount > 0
 
 
 def _hold_out_known_contracts(database: CorpusDatabase, objective: str) -> None:

@@ -21,12 +21,19 @@ Row = tuple[int, str, int, bytes]  # Of `evaluation_contracts`.
 
 @contextlib.contextmanager
 def share_evaluation_set(database: CorpusDatabase, directory: Path, key_digest: str) -> Iterator[list[Row] | None]:
-    """Encloses a transaction of `database`, whose set it stores before the commit. Yields the stored set, if any."""
+    """Encloses a transaction of `database`, whose set it stores before the commit. Yields the stored set, if any.
+
+    An experiment stores only a first set. Later changes stay in its corpus, because production may have other data.
+    """
     path = directory / FILE_NAME
     with filelock.FileLock(f"{path}.lock", mode=0o600), database:
         stored_rows = _read_file(path, key_digest)
         is_experiment = database.path.parent != directory
-        yield _read_corpus(directory, key_digest) if stored_rows is None and is_experiment else stored_rows
+        if stored_rows is None and is_experiment:
+            stored_rows = _read_corpus(directory, key_digest)
+        yield stored_rows
+        if is_experiment and stored_rows:
+            return
         if (rows := database.execute(SELECT_ROWS).fetchall()) != (stored_rows or []):
             contracts = [[*row[:3], row[3].hex()] for row in rows]
             content = {"format_version": FORMAT_VERSION, "key_digest": key_digest, "contracts": contracts}

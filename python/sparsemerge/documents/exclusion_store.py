@@ -40,7 +40,7 @@ VERSION_3_STATEMENTS = (
         generation INTEGER, digest INTEGER, location BLOB, group_key INTEGER, is_compared INTEGER, fingerprints BLOB,
         UNIQUE (generation, digest))""",
 )
-# `content` has the two lists of a ReadingSettings as JSON.
+# `content` has the lists of a ReadingSettings as JSON.
 VERSION_4_STATEMENTS = (
     "CREATE TABLE readings (version INTEGER PRIMARY KEY, settings INTEGER)",
     "CREATE TABLE reading_settings (id INTEGER PRIMARY KEY, digest INTEGER UNIQUE, content TEXT)",

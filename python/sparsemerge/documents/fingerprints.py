@@ -44,9 +44,10 @@ def compute_key_digest(key: bytes) -> str:
 
 def compute_fingerprints(record: dict[str, Any], key: bytes) -> Fingerprints:
     """Ignores letter case, punctuation and spacing. The sample, and so each comparison, is independent of `key`."""
-    shingles = hash_shingles(_join_strings(record), numpy.uint64)
-    minima = numpy.lib.stride_tricks.sliding_window_view(shingles, max(1, len(shingles) - WINDOW_LENGTH + 1)).min(0)
-    minima = minima[numpy.append(True, minima[1:] != minima[:-1])]
+    shingles = hash_shingles(text := _join_strings(record), numpy.uint64)
+    minima = _winnow_shingles(shingles)
+    if "\\" in text:  # The sample has both spellings, because a stored one cannot be computed again without its text.
+        minima = numpy.append(minima, _winnow_shingles(hash_shingles(_decode_escapes(text), numpy.uint64)))
     sample = minima[numpy.sort(numpy.unique(minima, return_index=True)[1])].astype("<u8").tobytes()
     messages = [b"digest" + shingles.astype("<u8").tobytes(), *(sample[i : i + 8] for i in range(0, len(sample), 8))]
     keyed_hash, digests = hashlib.blake2b(key=key, digest_size=8), []
@@ -78,15 +79,19 @@ def decode_fingerprints(content: bytes) -> Fingerprints:
     return numpy.frombuffer(content, FINGERPRINT_TYPE)
 
 
+def _winnow_shingles(shingles: NDArray[numpy.uint64]) -> NDArray[numpy.uint64]:
+    windows = numpy.lib.stride_tricks.sliding_window_view(shingles, max(1, len(shingles) - WINDOW_LENGTH + 1))
+    minima: NDArray[numpy.uint64] = windows.min(0)
+    return minima[numpy.append(True, minima[1:] != minima[:-1])]
+
+
 def _join_strings(value: object) -> str:
     if isinstance(value, dict):
         value = [item for name, item in value.items() if name not in METADATA_FIELDS]
-    return " ".join(map(_join_strings, value)) if isinstance(value, list) else _decode_escapes(str(value))
+    return " ".join(map(_join_strings, value)) if isinstance(value, list) else str(value)
 
 
 def _decode_escapes(text: str) -> str:
     """Replaces escaped white space and other backslashes by a space, which separates words as they do."""
-    if "\\" not in text:
-        return text
     text = ESCAPE_SEQUENCE.sub(lambda match: chr(int(match[1], 16)) if match[1] else " ", text)
     return text.encode("utf-16", "surrogatepass").decode("utf-16", "replace")

@@ -10,10 +10,14 @@ READER_VERSION = 1
 
 
 class ReadingSettings(NamedTuple):
-    """The generations of the exclusions whose texts a reading has stored, and of the skips that it has obeyed."""
+    """The generations of the exclusions whose texts a reading has stored, and of the skips that it has obeyed.
+
+    If the file has records with a "contract" value, `group_digests` has the digest of the values that were excluded.
+    """
 
     exclusions: frozenset[int]
     skips: frozenset[int]
+    group_digests: frozenset[int] = frozenset()
 
     def includes(self, other: "ReadingSettings") -> bool:
         """Reports whether a reading with `other` would store no further text."""

@@ -10,8 +10,6 @@ from collections.abc import Callable, Collection, Container, Iterable, Iterator,
 from pathlib import Path
 from typing import TypeVar
 
-import numpy
-from numpy.typing import NDArray
 from tqdm import tqdm
 
 from sparsemerge.documents import exclusion_store, identities, storage
@@ -98,8 +96,8 @@ class Selection:
         is_review: bool = False,
         paths: Collection[bytes] | None = None,
     ) -> None:
-        self.directory, self.paths = directory, paths
-        self._filter_entry = None if paths is None else create_path_filter(Path(os.fsdecode(path)) for path in paths)
+        self.directory = directory
+        self.set_paths(paths)
         self._roots, self._is_review = list_roots(roots), is_review
         self.exclusions = exclusion_store.load_exclusions(directory, [*itertools.filterfalse(is_redaction_line, lines)])
         self.key = load_key(directory, is_writable=not is_review)
@@ -112,6 +110,11 @@ class Selection:
         # The files that record_covered_files could not read completely, so that any of their records may match.
         self.incomplete_files = set[Path]()
         self.covered_directories = set[Path]()  # The outermost ones that iterate_unread_files has visited.
+
+    def set_paths(self, paths: Collection[bytes] | None) -> None:
+        """Replaces the `paths` of the constructor."""
+        self.paths = paths
+        self._filter_entry = None if paths is None else create_path_filter(Path(os.fsdecode(path)) for path in paths)
 
     @functools.cached_property
     def _walkers(self) -> list[Walker]:
@@ -158,7 +161,8 @@ class Selection:
                     location = is_container(path) and entry.real_path
                     version = identities.compute_version(name, entry.status, READER_VERSION, sorted(covers), location)
                     settings = get_settings(covers, has_records(path), is_container(path))
-                    if not (version in self._readings and includes(self._readings[version], settings)):
+                    reading = self._readings.get(version)
+                    if not (reading and includes(reading, settings) and self._has_current_groups(reading)):
                         yield UnreadFile(path, version, covers, entry.route != entry.real_path)
 
     def _create_settings(self, covers: frozenset[str], is_table: bool, has_members: bool) -> ReadingSettings:
@@ -172,7 +176,10 @@ class Selection:
 
         Raises SparsemergeError if a covered file may have text that this process cannot read.
         """
-        self._store_texts(self._list_unread_files() if files is None else files)
+        files = list(self._list_unread_files() if files is None else files)
+        while self._store_texts(files):  # The other records of a newly excluded "contract" can be in any table.
+            files = call_in_access_thread(lambda: list(filter(None, self.iterate_unread_files(may_have_excluded_text))))
+        self._unread_problems = list({str(problem): problem for problem in self._unread_problems}.values())
         if problems := [problem for problem in self._unread_problems if problem.is_temporary]:
             raise SparsemergeError(
                 f"{len(problems)} excluded paths cannot be read, so copies of their text would be trained on: "
@@ -201,9 +208,10 @@ class Selection:
             del self._walkers, self._unread_problems[:]
         return self._list_unread_files() if has_moves else files
 
-    def _store_texts(self, files: Iterable[UnreadFile]) -> None:
+    def _store_texts(self, files: Iterable[UnreadFile]) -> bool:
+        """Returns whether it has excluded another "contract" value."""
         files = list({file.version: file for file in files}.values())
-        new_texts, readings, file_groups = list[ExcludedText](), Readings(), dict[UnreadFile, NDArray[numpy.int64]]()
+        new_texts, readings, has_new_groups = list[ExcludedText](), Readings(), False
         self._save_exclusions([], {})  # It assigns the generations.
         get_settings = functools.cache(self._create_settings)
         filter_member = functools.partial(self._filter_covered_member, {file.path for file in files if file.covers})
@@ -211,7 +219,7 @@ class Selection:
         save_time = time.monotonic()
         for file, (path, items) in zip(files, _report_progress(results, "excluded files", len(files)), strict=True):
             covers, is_complete = {item for item in self.exclusions if item.pattern in file.covers}, True
-            group_sizes = dict[int, int]()  # The number of exclusions that each "contract" had at its first record.
+            group_digest, has_groups = self._group_digest, False
             for item in items:
                 exclusions = covers | {match for match in self._match_fields(item.fields) if not match.is_skip}
                 if isinstance(item, Problem):
@@ -219,24 +227,28 @@ class Selection:
                     self._unread_problems += [item] if exclusions and item.kind in KINDS_WITHOUT_TEXT else []
                     continue
                 if item.group:
-                    exclusions |= self._group_exclusions.get(key := compute_group_key(item.group), set())
-                    group_sizes.setdefault(key, len(exclusions))
+                    exclusions |= self._group_exclusions.get(compute_group_key(item.group), set())
+                    has_groups = True
                 new_texts += self._add_texts(item, str(path), exclusions) if exclusions else []
-            if group_sizes:
-                file_groups[file] = numpy.array(list(group_sizes.items()))
-            if not is_complete:
+            has_new_groups |= group_digest != self._group_digest
+            if is_complete:
+                settings = get_settings(file.covers, has_records(path), is_container(path))
+                settings = settings._replace(group_digests=frozenset([group_digest] * has_groups))
+                readings[file.version] = self._readings[file.version] = settings
+            else:
                 self.incomplete_files.add(path)
-            elif not (group_sizes and self._has_new_group_exclusions(file_groups[file])):
-                readings[file.version] = get_settings(file.covers, has_records(path), is_container(path))
             if time.monotonic() - save_time > SAVE_INTERVAL_SECONDS or file is files[-1]:
                 self._save_exclusions(new_texts, readings)
                 save_time, new_texts, readings = time.monotonic(), [], {}
-        if files := [file for file, groups in file_groups.items() if self._has_new_group_exclusions(groups)]:
-            self._store_texts(files)
+        return has_new_groups
 
-    def _has_new_group_exclusions(self, groups: NDArray[numpy.int64]) -> bool:
-        """Reports whether a later record has excluded one of `groups`, each a key with its number of exclusions."""
-        return any(len(self._group_exclusions.get(int(key), ())) > size for key, size in groups)
+    def _has_current_groups(self, reading: ReadingSettings) -> bool:
+        return all(digest == self._group_digest for digest in reading.group_digests)
+
+    @functools.cached_property
+    def _group_digest(self) -> int:
+        """Changes with the excluded "contract" values."""
+        return sum(map(_compute_group_term, self._texts.values()))
 
     @functools.cached_property
     def _group_exclusions(self) -> dict[int, set[Exclusion]]:
@@ -259,6 +271,7 @@ class Selection:
             for exclusion, record in itertools.product(exclusions, records)
             if (exclusion, int(record[0])) not in self._texts
         }
+        self._group_digest += sum(map(_compute_group_term, texts.values()))
         self._texts.update(texts)
         return list(texts.values())
 
@@ -394,6 +407,12 @@ class Selection:
 def may_have_excluded_text(walker: Walker, directory: Entry, name: str, is_regular_file: bool) -> bool:
     """Is an EntryFilter that rejects the documents whose paths no exclusion covers."""
     return not is_regular_file or _has_fields(Path(name)) or walker.may_cover_file(directory, name)
+
+
+def _compute_group_term(text: ExcludedText) -> int:
+    """Is 0 unless `text` stands for a "contract" value, or is a record of one without a sample."""
+    key = int(text.fingerprints[0])
+    return key + text.exclusion.generation if len(text.fingerprints) == 1 and key != text.group_key else 0
 
 
 def _has_fields(path: Path) -> bool:
