@@ -70,7 +70,8 @@ func newRestoreCommand() *cobra.Command {
 		return printMessage(command, summary, "Restored the backup of %s. No member can connect until it joins with a new invitation.\n"+
 			"1. Check `sparsemerge member list`: repeat the weights since then, and the revocations and suspensions that this cluster directory lacks.\n"+
 			"2. Invite the members again:\n     sparsemerge member invite --unjoined > invitations.csv\n"+
-			"3. Once they have joined, continue with the backup's settings and any that you have changed since:\n     sparsemerge run continue",
+			"3. Once they have joined, continue with the backup's settings and any that you have changed since:\n     sparsemerge run continue\n"+
+			"   If the backup has no result, that command lists the versions to choose from.",
 			summary.Time.Format(time.RFC3339))
 	})
 	return command

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"slices"
+	"time"
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/placement"
@@ -71,6 +72,9 @@ func (s *admissionService) handleAdmission(call *apiCall) (any, error) {
 // admitUpload returns a refusal as the error, once that is logged.
 func (s *admissionService) admitUpload(ctx context.Context, call *apiCall, upload placement.Upload) (answer placement.Admission, err error) {
 	a := &admission{service: s, call: call, upload: upload, run: call.run}
+	if upload.Digest.IsZero() && upload.Refusal == nil { // In later steps the upload holds a slot that all members share.
+		time.Sleep(s.refusals.getUploadDelay(call.member))
+	}
 	var outcome protocol.Outcome
 	if err = a.parseHeader(); err == nil && upload.Digest.IsZero() {
 		answer.Terms, err = a.findTerms(ctx)

@@ -88,4 +88,6 @@ func TestEveryRefusalIsCommittedBeforeItsResponse(t *testing.T) {
 	}))
 	require.Equal(t, totalCount, recordCount)
 	require.GreaterOrEqual(t, time.Since(startTime), (totalCount-9)*time.Second, "beyond eight, a member adds one record per second")
+	f.submitUpdate(f.members[0].Client, f.signUpdate(f.members[0].key, f.createHeader(f.members[0], 1), 10, 1), protocol.OutcomeSaved)
+	require.GreaterOrEqual(t, time.Since(startTime), (totalCount-8)*time.Second, "the delay precedes the next upload, which has no shared slot yet")
 }

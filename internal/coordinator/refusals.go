@@ -20,14 +20,14 @@ type refusalLog struct {
 	mutex sync.Mutex
 	// pending is keyed by the run, which may be zero, and by the member whose update was refused, or by noMember.
 	pending map[protocol.RunID]map[uint32]protocol.RefusalCounts
-	// recordTimes has the time for which each member's last delayed record was scheduled.
+	// recordTimes has the time until which each member's uploads wait because of its delayed records.
 	recordTimes map[uint32]time.Time
 }
 
 const (
 	noMember = 0
 	// delayedRecordInterval bounds the growth of the audit log once a member has exceeded its refusals of a round. Each
-	// refusal that waits holds one of the member's concurrent requests.
+	// upload that waits holds one of the member's concurrent requests.
 	delayedRecordInterval = time.Second
 )
 
@@ -68,16 +68,21 @@ func (r *refusalLog) takeCounts() (counts map[protocol.RunID]map[uint32]protocol
 	return counts
 }
 
-// scheduleRecord returns the time until the next delayed record of member may be proposed.
-func (r *refusalLog) scheduleRecord(member uint32) time.Duration {
+// chargeRecord postpones the uploads of member by delayedRecordInterval.
+func (r *refusalLog) chargeRecord(member uint32) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.recordTimes == nil {
 		r.recordTimes = map[uint32]time.Time{}
 	}
-	delay := max(0, time.Until(r.recordTimes[member].Add(delayedRecordInterval)))
-	r.recordTimes[member] = time.Now().Add(delay)
-	return delay
+	r.recordTimes[member] = time.Now().Add(max(0, time.Until(r.recordTimes[member])) + delayedRecordInterval)
+}
+
+// getUploadDelay returns the time for which an upload of member must wait before its first step.
+func (r *refusalLog) getUploadDelay(member uint32) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return max(0, time.Until(r.recordTimes[member]))
 }
 
 // flushCounts replicates the counts. A crash loses those of the last second, and a retry may repeat some.
@@ -135,7 +140,7 @@ func (r *refusalLog) logRefusal(ctx context.Context, record round.LogRefusal, ca
 	// A sender that disconnects must not escape the log.
 	result, err := r.log.executeCommand(context.WithoutCancel(ctx), &round.Command{LogRefusal: &record})
 	if result.Refusal != nil {
-		time.Sleep(r.scheduleRecord(record.Member))
+		r.chargeRecord(record.Member)
 		record.IsDelayed = true
 		_, err = r.log.executeCommand(context.WithoutCancel(ctx), &round.Command{LogRefusal: &record})
 	}

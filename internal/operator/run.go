@@ -201,7 +201,8 @@ func HasEnded(run protocol.RunStatus) bool {
 }
 
 func (o *Operator) selectSource(ctx context.Context, previous protocol.RunID, start StartChoice) (protocol.RunResult, error) {
-	if _, err := o.WaitForRun(ctx, previous); err != nil {
+	run, err := o.WaitForRun(ctx, previous)
+	if err != nil {
 		return protocol.RunResult{}, err
 	}
 	source, err := o.Client.WaitForResult(ctx, previous)
@@ -212,7 +213,11 @@ func (o *Operator) selectSource(ctx context.Context, previous protocol.RunID, st
 		source = protocol.RunResult{Version: *start.Version, LastVersion: source.LastVersion}
 	}
 	if err == nil && source.UnconfirmedVersion > 0 { // The next run would end the vote, which can still confirm that training.
-		err = protocol.NewRefusal(protocol.CodeConflict, "the result is undecided, because too few members have evaluated the exact versions; their trainers can still do so. %s",
+		cause := "too few members have evaluated the exact versions; their trainers can still do so"
+		if run.State == protocol.RunRestored {
+			cause = "the backup was taken before the members' vote"
+		}
+		err = protocol.NewRefusal(protocol.CodeConflict, "the result is undecided, because %s. %s", cause,
 			DescribeVersionChoices(source.Version, source.UnconfirmedVersion))
 	}
 	return source, err

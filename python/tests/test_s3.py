@@ -123,6 +123,18 @@ def test_large_collection_withdraws_an_object_without_a_listing_of_its_prefix(se
     assert all(prefix.endswith(".txt") for prefix in server.listed_prefixes)
 
 
+def test_large_collection_reads_a_new_excluded_object(server, monkeypatch):
+    monkeypatch.setattr(corpus_monitor, "MAXIMUM_SMALL_FILE_COUNT", 0)
+    monkeypatch.setattr(corpus_monitor, "MINIMUM_REMOTE_PAUSE_SECONDS", 0.05)
+    server.objects |= {"contracts/Litigation/a.txt": b"Claim", "contracts/c.txt": SECRET.encode()}
+    arguments = create_arguments(data=[ROOT], exclude=["Litigation"])
+    with corpus_monitor.monitor_corpus(arguments, SendBarrier(Path("member")), None) as monitor:
+        server.objects["contracts/Litigation/copy.txt"] = SECRET.encode()
+        with pytest.raises(ContractWithdrawnError):
+            wait_until(monitor.check_contracts)
+        assert list_texts(monitor._corpus) == {"Rent", "Term"}
+
+
 @pytest.mark.parametrize("is_silent", [False, True])
 def test_outage_blocks_the_updates_and_withdraws_nothing(server, is_silent, monkeypatch, caplog):
     caplog.set_level(logging.WARNING)

@@ -206,6 +206,18 @@ func TestEarlyDivergenceDeliversTheInitialAdapter(t *testing.T) {
 	}
 }
 
+func TestLossesOfAMinorityNeitherPauseARunNorGiveItAResult(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(7)[:3]
+	c.writeAdapter("initial")
+	c.createRun("initial", "quorum_percent=42", "minimum_updates=3")
+	for _, loss := range []float64{4, 4.5, 4.5, 4.5, 4.5, 4.5, 4.5} {
+		require.NotEqual(t, protocol.RunPaused, c.trainWithLosses(firms, loss, loss, loss).State)
+	}
+	c.expectError(4, "undecided", "export", "result")
+}
+
 func TestRefusedContinuationDoesNotStopTheRun(t *testing.T) {
 	t.Parallel()
 	previousBinary, cluster := buildRelease(t, "62ecff2"), clustertest.CreateCluster(t, 3, 0)

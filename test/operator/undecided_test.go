@@ -159,17 +159,33 @@ func TestFinishedRunHasNoWarningWhileItsTrainersEvaluate(t *testing.T) {
 	c.waitUntil(func(t *assert.CollectT) { require.Contains(t, listWarnings(c.getReport()), "result_undecided") })
 }
 
-func TestUnconfirmedBestVersionIsNeitherExportedNorDiscardedByDefault(t *testing.T) {
-	t.Parallel()
-	c := startConsortium(t, 0)
-	firms := c.inviteFirms(1)
+// startUnconfirmedRun trains version 1, which a preview nominates.
+func startUnconfirmedRun(t *testing.T) (c *consortium, firms []*firm, run protocol.RunStatus) {
+	c = startConsortium(t, 0)
+	firms = c.inviteFirms(1)
 	c.writeAdapter("initial")
-	run := c.createRun("initial")
+	run = c.createRun("initial")
 	c.trainWithLosses(firms, 3)
 	preview := protocol.Evaluation{Version: 1, Loss: 2, BaseLoss: 4, IsPreview: true}
 	c.waitForTask(firms[0], c.getRun())
 	require.NoError(t, firms[0].trainer.SubmitEvaluation(t.Context(), member.EvaluationRequest{Run: run.ID, Evaluation: preview}))
 	c.waitUntil(func(t *assert.CollectT) { require.EqualValues(t, 1, c.getRun().UnconfirmedVersion) })
+	return c, firms, run
+}
+
+func TestRestoredRunWithoutAVoteAsksForAVersion(t *testing.T) {
+	t.Parallel()
+	c, _, _ := startUnconfirmedRun(t)
+	c.runCommand("cluster", "backup", "backup")
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "backup")
+	c.expectError(4, "the backup was taken before the members' vote. Name a version", "run", "continue")
+	require.Contains(t, c.runCommand("run", "continue", "--version=1"), "from version 1")
+}
+
+func TestUnconfirmedBestVersionIsNeitherExportedNorDiscardedByDefault(t *testing.T) {
+	t.Parallel()
+	c, firms, run := startUnconfirmedRun(t)
 	c.expectError(4, "--version 1 is the best but unverified", "export", "result")
 	require.Contains(t, c.runCommand("export", "best", "--best"), "It is unverified")
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,6 +39,9 @@ var expectedBlobCounts = map[string]int{
 	"0.5.0-result.jsonl.gz":     13,
 	"0.5.0-screening.jsonl.gz":  46,
 }
+
+// undecidedLogNames end with a run whose last version lacks the exact scores of most members.
+var undecidedLogNames = []string{"0.2.0.jsonl.gz", "0.3.0-cluster.jsonl.gz", "0.4.0-cluster.jsonl.gz", "0.5.0-screening.jsonl.gz"}
 
 // replayEntries returns the snapshot after the log at path, and its blobs.
 func replayEntries(t *testing.T, path string) (snapshot []byte, blobs []digest.Digest) {
@@ -103,7 +107,7 @@ func replayLog(t *testing.T, path string) {
 	require.ElementsMatch(t, blobs, converted.ListBlobs())
 	for index, run := range converted.Runs {
 		result := run.GetResult()
-		require.False(t, result.IsUndecided && run.IsArchived)
+		require.Equal(t, !run.IsArchived && slices.Contains(undecidedLogNames, filepath.Base(path)), result.IsUndecided)
 		require.True(t, result.Version == results[index] || result.IsLastUnconfirmed, "run %d has result %+v, expected version %d", index, result, results[index])
 	}
 	require.Len(t, converted.Members, memberCount)

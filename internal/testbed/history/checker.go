@@ -94,9 +94,11 @@ type Checker struct {
 	// auditedVersion is that of the last publication that RecordAuditRecord has received.
 	auditedVersion uint32
 	// stoppedRound is the first round that the operator may have closed early, or 0.
-	stoppedRound   uint32
-	violations     []Violation
-	violationCount int
+	stoppedRound uint32
+	// lastDeadlineRound is the last checked round that may have reached its deadline.
+	lastDeadlineRound uint32
+	violations        []Violation
+	violationCount    int
 
 	// Only CheckVersion uses these.
 	previousValues []float32

@@ -43,6 +43,8 @@ type testHistory struct {
 	version     Version
 	// reader is the member that reads the views, or 0 for the operator.
 	reader uint32
+	// presentCount replaces testMemberCount as the basis of the quorum.
+	presentCount int
 	// plan applies from the next round on.
 	plan recipe.Plan
 	// weights replace the results of getWeight in updates.
@@ -75,7 +77,8 @@ func (h *testHistory) readView(remaining time.Duration) {
 	view := protocol.View{Version: h.version.Manifest.Version, Manifest: h.version.ManifestDigest, RoundOpen: true, RemainingSeconds: remaining.Seconds()}
 	view.TargetSeconds, view.Member = testTarget.Seconds(), protocol.MemberView{ID: h.reader, Weight: getWeight(h.reader)}
 	h.RecordView(h.BeginRead(), view, &protocol.Descriptor{
-		Round: view.Version + 1, RosterCount: testMemberCount, QuorumCount: testQuorumCount, Plan: h.plan, DeadlineSeconds: testDeadline.Seconds(),
+		Round: view.Version + 1, RosterCount: testMemberCount, PresentCount: h.presentCount, QuorumCount: cmp.Or((3*h.presentCount+4)/5, testQuorumCount),
+		Plan: h.plan, DeadlineSeconds: testDeadline.Seconds(),
 	})
 }
 
@@ -307,6 +310,11 @@ func TestCheckerRejectsIncorrectHistories(t *testing.T) {
 		}},
 		{"round closes early", RoundClose, func(h *testHistory) {
 			h.time = h.time.Add(testDeadline - time.Second)
+			h.publishUpdates(h.saveUpdates(1, 2)...)
+		}},
+		{"quorum omits members that have missed one round", RoundClose, func(h *testHistory) {
+			h.presentCount = testQuorumCount
+			h.publishUpdates(h.saveUpdates(1, 2, 3)...)
 			h.publishUpdates(h.saveUpdates(1, 2)...)
 		}},
 		{"round stays open past its quorum", RoundClose, func(h *testHistory) { h.publishUpdates(h.saveUpdates(1, 2, 3, 4)...) }},

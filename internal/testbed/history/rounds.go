@@ -34,8 +34,6 @@ type roundRecord struct {
 	absentMembers map[uint32]bool
 	// referenceWeight is the result of checkWeights.
 	referenceWeight uint32
-	// savedCount is known once the round is checked.
-	savedCount int
 }
 
 // getRound requires c.mutex.
@@ -143,13 +141,27 @@ func (c *Checker) observeManifest(version uint32, manifest digest.Digest) {
 	}
 }
 
+// countRecentMembers returns the number of members that have missed, before round, neither three rounds nor one that may
+// have reached its deadline.
+func (c *Checker) countRecentMembers(round uint32) (count int) {
+	for _, member := range c.members {
+		if member.lastSavedRound+3 >= round && member.lastSavedRound >= c.lastDeadlineRound {
+			count++
+		}
+	}
+	return count
+}
+
 // checkRoundClose verifies that the round closed at its quorum or at its deadline. It requires c.mutex.
 func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 	round, savedCount := manifest.Version, len(manifest.Updates)
 	record, previous := c.getRound(round), c.getRound(round-1)
 	record.observeOpen(previous.openAfter)
-	record.savedCount = savedCount
-	descriptor := record.descriptor
+	descriptor, recentCount := record.descriptor, c.countRecentMembers(round)
+	longest := record.closedBefore.Sub(previous.openAfter) // From the close of the previous round to the close of this one.
+	if descriptor == nil || record.closedBefore.IsZero() || longest >= protocol.ConvertSeconds(descriptor.DeadlineSeconds)-clockTolerance {
+		c.lastDeadlineRound = round
+	}
 	if descriptor == nil {
 		return // No client was connected during the round.
 	}
@@ -157,14 +169,13 @@ func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 		c.addViolation(WeightedSum, "version %d has plan %+v, but its descriptor had %+v", round, manifest.Plan, descriptor.Plan)
 	}
 	presentCount := cmp.Or(descriptor.PresentCount, descriptor.RosterCount)
-	if least := previous.savedCount - (len(c.members) - descriptor.RosterCount); presentCount < least || presentCount > descriptor.RosterCount {
-		c.addViolation(RoundClose, "round %d counts %d members as present, expected from the %d that the previous round saved to its roster of %d",
+	if least := recentCount - (len(c.members) - descriptor.RosterCount); presentCount < least || presentCount > descriptor.RosterCount {
+		c.addViolation(RoundClose, "round %d counts %d members as present, expected from the %d that cannot be offline to its roster of %d",
 			round, presentCount, least, descriptor.RosterCount)
 	}
 	if expected := max((presentCount*c.config.QuorumPercent+99)/100, min(c.computeMinimumUpdates(descriptor), descriptor.RosterCount)); descriptor.QuorumCount != expected {
 		c.addViolation(RoundClose, "round %d has quorum %d for %d members, expected %d", round, descriptor.QuorumCount, presentCount, expected)
 	}
-	// The period runs from the close of the previous round to the close of this one.
 	deadline := protocol.ConvertSeconds(descriptor.DeadlineSeconds)
 	quorumCount := descriptor.QuorumCount
 	maps.DeleteFunc(record.absentMembers, func(member uint32, _ bool) bool {
@@ -181,7 +192,7 @@ func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 	if isCutShort && savedCount == 0 && c.isMinimumUnreachable(record) {
 		isCutShort = false
 	}
-	if longest := record.closedBefore.Sub(previous.openAfter); isCutShort && longest < deadline-clockTolerance {
+	if isCutShort && longest < deadline-clockTolerance {
 		c.addViolation(RoundClose, "round %d closed with %d of %d updates after at most %s, before its deadline of %s",
 			round, savedCount, descriptor.QuorumCount, longest, deadline)
 	}

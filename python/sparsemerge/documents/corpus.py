@@ -85,9 +85,10 @@ class Corpus(CorpusDatabase):
             CorpusScan(self, selection).read_files(lambda path: file_keys is None or self._has_file(file_keys, path))
         return self.compute_summary()
 
-    def withhold_files(self, roots: Roots, lines: Sequence[str], files: Iterable[UnreadFile]) -> bool:
+    def withhold_files(self, roots: Roots, lines: Sequence[str], files: Collection[UnreadFile]) -> bool:
         """Follows scan_files. Removes what overlaps `files` or any stored text, and returns whether there is any."""
         text_revision = get_text_revision(self.directory)
+        call_in_access_thread(lambda: storage.update_objects([str(file.path) for file in files]))
         (selection := Selection(roots, lines, self.directory)).record_covered_files(files)
         with self._translate_errors():
             is_changed = CorpusScan(self, selection).withhold_texts()
