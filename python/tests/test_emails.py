@@ -8,6 +8,7 @@ import pytest
 from test_containers import describe_items
 from test_exclusions import enter_directory
 from test_field_exclusions import list_used_texts
+from test_tables import read_items
 
 __all__ = ["enter_directory"]
 
@@ -64,6 +65,7 @@ def describe_email(content):
         (b"From: =?utf-8?Q?Ac?=\r\n =?utf-8?Q?me?= <a@client.example>", "from=Acme"),
         (b"Subject: =?iso-8859-1?Q?O=92Brien?=", "subject=O'Brien"),
         (b"Subject: =?gb2312?B?" + base64.b64encode("朱镕".encode("gbk")) + b"?=", "subject=朱镕"),
+        (b"Subject: =?utf-8?B?" + base64.b64encode(("Müller" + " x" * 1000).encode()) + b"?=", "subject=Müller *"),
         (b"Subject: =?x-unknown?Q?M=FCller?=", "subject=Müller"),
         (b"Subject: =?ks_c_5601-1987?B?" + base64.b64encode("삼성".encode("cp949")) + b"?=", "subject=삼성"),
         (b"Subject: " + "契約".encode("iso-2022-jp"), "subject=契約"),
@@ -88,12 +90,26 @@ def test_header_is_matched_among_irregular_ones(header, pattern):
         (b"filename*=x-unknown''M%FCller.txt", "Müller.txt"),
         (b'filename="M\xfcller.txt"', "Müller.txt"),
         (b'filename="a.txt"; size*0=1; size*=2', "a.txt"),
+        (b"filename=\"M_ller.txt\"; filename*=UTF-8''M%C3%BCller.txt", "Müller.txt"),
+        (b"filename=Lease; Acme.txt; size=4", "Lease; Acme.txt"),
         (b"filename=Lease", "Lease.txt"),
         (b"size=4", "attachment.txt"),
     ],
 )
 def test_attachment_has_its_name(parameters, expected):
     assert describe_email(format_part(b"Rent", b"Content-Disposition: attachment; " + parameters)) == {expected: "Rent"}
+
+
+@pytest.mark.parametrize("name", ["a.txt", "b.txt", "c.txt", "d.txt"])
+def test_each_name_of_an_attachment_is_matched(name):
+    content_type = b"Content-Type: text/plain; name*=utf-8''a.txt; name=b.txt"
+    part = format_part(b"Rent", content_type, b"Content-Disposition: attachment; filename=c.txt; filename*=''d.txt")
+    assert list_used_texts("a.eml", part, "e.txt") == ["Rent"] and list_used_texts("a.eml", part, name) == []
+
+
+def test_lines_that_may_be_body_or_header_are_reported():
+    problem, contract = read_items("a.eml", b"Subject: Lease\nNotice\nTo: the Buyer\nRent")
+    assert "1 lines before its last header" in problem.detail and contract.text == "Rent"
 
 
 def test_only_an_alternative_of_an_html_body_is_omitted():

@@ -15,7 +15,7 @@ from test_corpus import generate_text, list_private_texts
 
 from sparsemerge.documents import evaluation_set
 from sparsemerge.documents.corpus import Corpus
-from sparsemerge.documents.corpus_database import VERSION_6_SCHEMA
+from sparsemerge.documents.corpus_database import FORMAT_VERSION, VERSION_6_SCHEMA, VERSION_9_CHANGES
 from sparsemerge.documents.sample_contracts import generate_contracts
 from sparsemerge.documents.similarity import compute_sketch
 from sparsemerge.privacy.withdrawal import record_contracts
@@ -264,6 +264,36 @@ def test_corpus_of_release_0_5_0_is_read_again_and_keeps_its_sides(has_other_tex
     record_digests()
     assert scan_sides() == [set(range(5, 120)), set(range(5))]
     assert record_digests() == has_other_text and b" hidden" not in DATABASE_PATH.read_bytes()
+
+
+def convert_to_format_9():
+    """Release 0.6.0 stored the evaluation set only in the corpus."""
+    DATABASE_PATH.rename("new.sqlite")
+    Path("member/evaluation-set.json").unlink()
+    with contextlib.closing(sqlite3.connect(DATABASE_PATH)) as database:
+        database.executescript(f"{VERSION_6_SCHEMA} {VERSION_9_CHANGES} DROP TABLE old_samples")
+        tables = [name for (name,) in database.execute("SELECT name FROM sqlite_master WHERE type = 'table'")]
+        database.executescript("ATTACH 'new.sqlite' AS new; PRAGMA user_version = 9")
+        for table in tables:
+            columns = ", ".join(name for _, name, *_ in database.execute(f"PRAGMA main.table_info({table})"))
+            database.execute(f"INSERT INTO main.{table} SELECT {columns} FROM new.{table}")
+        database.commit()
+
+
+@pytest.mark.parametrize("layout", ["records", "renamed records", "files"])
+def test_corpus_of_release_0_6_0_keeps_its_evaluation_set(layout):
+    replace_contracts(TEXTS, layout=layout)
+    training, evaluation = scan_sides()
+    convert_to_format_9()
+    replace_contracts(TEXTS + [f"{index} {generate_text(index)}" for index in range(120, 400)], layout=layout)
+    assert scan_sides() == [training | set(range(120, 400)), evaluation]
+    with contextlib.closing(sqlite3.connect(DATABASE_PATH)) as database:
+        assert database.execute("PRAGMA user_version").fetchone() == (FORMAT_VERSION,)
+    DATABASE_PATH.unlink()
+    assert scan_sides()[1] == evaluation  # The migration has also stored it outside the corpus.
+    DATABASE_PATH.unlink()
+    Path("member/evaluation-set.json").unlink()
+    assert scan_sides()[1] != evaluation
 
 
 def test_scan_uses_no_update_from_clause_which_needs_sqlite_3_33():

@@ -1,5 +1,7 @@
 """A pattern withholds the same records in every format, however their fields are spelled or encoded."""
 
+import datetime
+import hashlib
 import json
 import os
 import random
@@ -13,11 +15,13 @@ import pytest
 from test_containers import create_archive
 from test_excluded_text import SECRET, write_text
 from test_exclusions import PUBLIC, enter_directory, scan_texts
-from test_tables import FORMATTERS, format_csv, read_items, run_review
+from test_tables import FORMATTERS, format_csv, format_parquet, read_items, run_review
 
-from sparsemerge.documents import contracts
+from sparsemerge.documents import contracts, exclusions
 from sparsemerge.documents.contracts import Contract
 from sparsemerge.documents.exclusions import Exclusion, PathMatcher
+from sparsemerge.documents.quarantine import Approval, update_approvals
+from sparsemerge.documents.spellings import list_field_values
 from sparsemerge.documents.tables import iterate_rows
 
 __all__ = ["enter_directory"]
@@ -32,6 +36,13 @@ CASES = [
         "Miller",
     ),
     ("client=Acme", [["Bolt", "Acme"], ["Acme"]], ["Bolt", "Acmes"]),
+    ("client=Acme", ["Bolt\nAcme", "Bolt, Acme", "Acme\tBolt", "('Bolt', 'Acme')"], "Bolt, Acmes"),
+    ("client=Acme, Inc.", ["Bolt\nAcme, Inc.", "('Acme, Inc.',)"], "Bolt, Inc."),
+    (
+        "client.name=Acme",
+        ["[{'name': 'Bolt'} {'name': 'Acme'}]", "{'name': 'Acme', 'fee': nan}", "[{'name': 'Acme', 'a': date(1, 2)}]"],
+        "{'name': 'Bolt', 'rival': 'Acme', 'fee': nan}",
+    ),
     ("client=Acme", [{"name": "Acme"}], {"name": "Bolt"}),
     ("client.name=Acme", [{"name": "Acme", "rival": "Bolt"}], {"name": "Bolt", "rival": "Acme"}),
     ("client=10452.*", [10452.002, 10452.0], 20871.001),
@@ -65,6 +76,56 @@ def test_pattern_withholds_the_same_records_in_every_format(pattern, values, oth
         for name, content in files.items():
             assert list_used_texts(name, content, pattern) == expected, name
             assert list_used_texts("a.zip", create_archive({name: content}), pattern) == expected, name
+
+
+def test_timestamp_matches_in_every_notation():
+    for seed in range(60):
+        generator = random.Random(seed)
+        zone = generator.choice([None, datetime.UTC, datetime.timezone(datetime.timedelta(hours=1))])
+        time = datetime.datetime(2024, 1, 2, 10, 0, 0, generator.choice([0, 123000]), zone)
+        texts = [str(time), time.isoformat(timespec="milliseconds").replace("+00:00", "Z"), f"{time:%F %T.%f000%z}"]
+        pattern, other_time = f"key={generator.choice(texts)}", time + datetime.timedelta(seconds=1)
+        records = [{"key": time, "text": "secret"}, {"key": other_time, "text": "public"}]
+        assert list_used_texts("a.parquet", format_parquet(records), pattern) == ["public"]
+        records = [*({"key": text, "text": "secret"} for text in texts), {"key": str(other_time), "text": "public"}]
+        assert list_used_texts("a.csv", format_csv(records), pattern) == ["public"]
+
+
+def test_binary_values_and_embeddings_are_not_expanded(monkeypatch):
+    spellings = []
+    monkeypatch.setattr(exclusions, "list_field_values", lambda value: record_spellings(list_field_values(value)))
+
+    def record_spellings(items):
+        spellings.extend(items)
+        return items
+
+    record = {"pdf": random.Random(0).randbytes(3000), "vector": [index / 7 for index in range(100)], "text": "Rent"}
+    assert list_used_texts("a.parquet", format_parquet([record]), "client=Acme") == ["Rent"]
+    assert len(spellings) == 1
+    assert list_used_texts("a.parquet", format_parquet([record]), "vector=2") == []
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "17\tAcme\t\n17\t\tsecret",
+        "17\t\tsecret\n17.0\tAcme\t",
+        "17\t\tsecret\n17\tAcme\tmisaligned\trow",
+        '19\tBolt\t"first\n17\t\tsecret"\n17\tAcme\tcover',
+    ],
+    ids=["empty text", "later empty text", "misaligned row", "ambiguous quoting"],
+)
+def test_doubtful_row_is_part_of_its_contract(rows):
+    (path := Path("data/a.tsv")).write_text(f"contract\tclient\ttext\n18\tBolt\tpublic\n{rows}\n")
+    assert scan_texts("client=Acme", data=[path]) == {"public"}
+
+
+def test_approval_of_release_0_6_0_covers_a_table_but_no_container():
+    files = {"a.csv": b"text\nRent", "a.eml": b"Subject:\n\nTerm", "a.zip": create_archive({"a.txt": "Notice"})}
+    for name, content in files.items():
+        Path("data", name).write_bytes(content)
+        update_approvals(Path("member"), [Approval(hashlib.sha256(content).hexdigest(), name, ())])
+    assert scan_texts() == PUBLIC | {"Rent"}
 
 
 LEGACY_NAMES = [

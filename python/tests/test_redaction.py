@@ -213,6 +213,49 @@ def test_each_cell_of_a_list_is_redacted_whatever_the_other_cells_hold(tmp_path,
         assert re.fullmatch(r"Section 4: \[REDACTED] and \[REDACTED]\.? and \[REDACTED] pay 750\.", redacted), rows
 
 
+@pytest.mark.parametrize("separator", [",", ", ", ";", "\t", " | "])
+def test_each_cell_of_a_typed_list_is_redacted(tmp_path, separator):
+    terms = ['"Bolt" Corp', 'The "Old" Mill', "Tamarind", "Quixote", "815", "Zanzibar, Inc."]
+    for seed in range(100):
+        cells = random.Random(seed).sample(terms, 4)
+        (path := tmp_path / "terms.csv").write_text(f"{separator.join(cells[:2])}\n{separator.join(cells[2:])}\n")
+        if terms[0] in cells[::2]:  # At the start of a line, its quotation marks are invalid with every delimiter.
+            with pytest.raises(SparsemergeError, match="quotation marks"):
+                read_terms(path)
+            continue
+        *redacted, rest = redact_text(" and ".join([*cells, "Other, Inc."]), read_terms(path)).split(" and ")
+        assert rest == "Other, Inc." and all(re.fullmatch(r"\W*REDACTED\W*", item) for item in redacted), cells
+
+
+@pytest.mark.parametrize("ending", ["", "\n", "\r\n"])
+@pytest.mark.parametrize("term", ["Bolt", "Crane", "Dyer & Co"])
+def test_line_that_was_appended_to_a_utf_16_list_is_redacted_or_refused(tmp_path, term, ending):
+    (path := tmp_path / "terms.txt").write_bytes("Acme\r\n".encode("utf-16") + (term + ending).encode())
+    try:
+        assert redact_text(term, read_terms(path)) == "[REDACTED]"
+    except SparsemergeError as error:
+        assert "UTF-8" in str(error)
+
+
+@pytest.mark.parametrize("content", ["MÃ¼ller\nÃ\x81vila", '["Müller", "Ávila"]'])
+def test_garbled_and_quoted_terms_are_redacted(tmp_path, content):
+    (path := tmp_path / "terms.txt").write_text(content, "utf-8")
+    assert redact_text("Müller or Ávila", read_terms(path)) == "[REDACTED] or [REDACTED]"
+
+
+def test_term_is_redacted_in_escaped_json_anywhere_in_a_text():
+    terms = ["Müller", "Åre Ski", "𠮷田"]
+    for seed in range(100):
+        words = random.Random(seed).choices([*terms, "Åre\nSki", "déjà", "😀", "rent\tdue", '"a"'], k=6)
+        texts = [
+            " + ".join(words),
+            " + ".join("[REDACTED]" if word.replace("\n", " ") in terms else word for word in words),
+        ]
+        for _ in range(1 + seed % 2):
+            texts = [f"The result: ```{json.dumps({'party': text})}```" for text in texts]
+        assert redact_text(texts[0], terms) == texts[1]
+
+
 @pytest.mark.parametrize(
     ("term", "encoding"),
     [("Müller", "cp1252"), ("Müller", "mac_roman"), ("Møller", "cp850"), ("Łódź", "cp1250"), ("三菱商事", "cp932")],

@@ -151,6 +151,8 @@ def test_ambiguous_quoting_leaks_no_excluded_row(delimiter, is_quoted):
         "client;narrative\nAcme;court, regulatory body, arbitrator\nBolt;Call\nBolt;Letter\n",
         "Contract text\nclient,wording\nAcme,Rent\n",
         "Contract text,\nclient,wording\nAcme,Rent\n",
+        "Contracts with full text\nclient,wording\nAcme,Rent\nBolt,Term\n2 rows\n",
+        f"client,narrative\nAcme,Review of contract text\nBolt,{'Call ' * 20}\n",
         "title\nDigital Content\nLease\n",
         ",wording\n0,Digital Content\n1,Lease\n",
     ],
@@ -159,9 +161,73 @@ def test_table_without_a_trained_column_is_refused(content):
     assert [item.kind for item in read_items("a.csv", content)] == ["unsupported"]
 
 
+def generate_prose(index):
+    return f"Clause {index}: the tenant shall pay the rent on the first day of each month without any deduction"
+
+
+def list_matched_texts(items, pattern):
+    """Returns the texts that `pattern` withholds, and the others."""
+    matcher = PathMatcher(Path("data"), [Exclusion(pattern)], [])
+    pairs = [(item.text, bool(matcher.match_fields(item.fields))) for item in items if isinstance(item, Contract)]
+    return [[text for text, is_matched in pairs if is_matched == side] for side in (True, False)]
+
+
+@pytest.mark.parametrize("delimiter", ",;\t|")
+def test_header_is_found_below_titles_and_above_rows_that_resemble_it(delimiter):
+    for seed in range(300):
+        generator = random.Random(seed)
+        column = generator.choice(["text", "body", "contract_text"])
+        generator.shuffle(names := ["client", column, "format"][: generator.randint(2, 3)])
+        records = [
+            {"client": generator.choice(["Acme", "Bolt"]), "format": generator.choice(["text", "pdf", "body"])}
+            | {column: generate_prose(index)}
+            for index in range(generator.randint(2, 6))
+        ]
+        titles = [["Contracts with full text"], ["Exported by", "J. Smith"], ["meta"] * len(names), []]
+        rows = [*generator.sample(titles, generator.randrange(3)), names]
+        for index, record in enumerate(records):
+            if index > 1 and generator.random() < 0.2:
+                names = generator.sample(names, len(names))
+                rows.append([generator.choice([name.title(), name.upper(), f"{name} "]) for name in names])
+            rows.append([record[name] for name in names])
+        content = format_rows(rows, delimiter=delimiter, lineterminator=generator.choice(["\n", "\r\r\n"]))
+        expected = [[item[column] for item in records if item["client"] == name] for name in ("Acme", "Bolt")]
+        assert list_matched_texts(read_items("a.csv", content), "client=Acme") == expected, content
+
+
+@pytest.mark.parametrize("delimiter", ",;\t|")
+def test_numbered_clauses_stay_in_their_row_wherever_the_file_ends(delimiter):
+    for seed in range(20):
+        generator = random.Random(seed)
+        clients = [*generator.choices(["Acme", "Bolt"], k=3), "Acme"]
+        texts = [
+            "\n".join([client, *(f"{index}.{delimiter}{client}" for index in range(generator.randrange(3)))])
+            for client in clients
+        ]
+        header = format_rows([["client", "text"]], delimiter=delimiter)
+        content = header + format_rows(zip(clients, texts, strict=True), delimiter=delimiter)
+        assert [item.text for item in read_items("a.csv", content) if isinstance(item, Contract)] == texts
+        for length in range(len(header), len(content)):
+            _, used_texts = list_matched_texts(read_items("a.csv", content[:length]), "client=Acme")
+            assert all(text.startswith("B") and "A" not in text for text in used_texts), content[:length]
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".jsonl"])
+def test_row_in_another_encoding_is_exact_or_reported(suffix):
+    for seed in range(40):
+        generator = random.Random(seed)
+        texts = [f"Müller pays £{index}. {generate_prose(index)}" for index in range(generator.randint(2, 8))]
+        lines = texts if suffix == ".csv" else [json.dumps({"text": text}, ensure_ascii=False) for text in texts]
+        content = b"".join(f"{line}\n".encode(generator.choice(["utf-8", "cp1252"])) for line in lines)
+        items = read_items(f"a{suffix}", b"text\n" * (suffix == ".csv") + content)
+        outcomes = [getattr(item, "text", None) for item in items if getattr(item, "kind", "") != "possibly garbled"]
+        assert any(outcomes) and all(item in (text, None) for item, text in zip(outcomes, texts, strict=True))
+
+
 def test_appended_table_can_have_another_order_of_columns():
     records = [{"client": "Bolt", "text": "Rent"}, {"client": "Acme", "text": "Term"}]
     check_round_trip("a.csv", "client,text\nBolt,Rent\ntext,client\nTerm,Acme\n", records)
+    check_round_trip("a.csv", "client,body\nBolt,Rent\nText,Client\nTerm,Acme\n", records)
 
 
 def test_completion_keeps_its_leading_space():
@@ -214,6 +280,7 @@ def test_compressed_document_is_limited(monkeypatch):
         (pyarrow.array([1], pyarrow.duration("ns")), "1 ns"),
         (pyarrow.array([10452.002], pyarrow.float32()), 10452.002),
         (pyarrow.array([decimal.Decimal("12.50")]), 12.5),
+        (pyarrow.array([decimal.Decimal("12345678901234567.89")]), "12345678901234567.89"),
         (pyarrow.array(["Acme"]).dictionary_encode(), "Acme"),
         (pyarrow.array([b"M\xfcller"]).view(pyarrow.string()), "M\udcfcller"),
         (pyarrow.array([[("client", "Acme")]], pyarrow.map_(pyarrow.string(), pyarrow.string())), {"client": "Acme"}),
@@ -227,6 +294,19 @@ def test_parquet_value_is_that_of_json(array, expected):
     pyarrow.parquet.write_table(pyarrow.table({"value": column, "text": [b"Rent"] * 100}), output := io.BytesIO())
     items = read_items("a.parquet", output.getvalue())
     assert [(item.text, item.fields) for item in items] == [("Rent", (("value", expected),))] * 100
+
+
+def test_parquet_index_of_consecutive_numbers_is_a_field():
+    index = {"kind": "range", "name": "matter", "start": 1001, "stop": 1201, "step": 2}
+    table = pyarrow.table({"text": ["Rent"] * 100}, metadata={"pandas": json.dumps({"index_columns": [index]})})
+    pyarrow.parquet.write_table(table, output := io.BytesIO())
+    fields = [item.fields for item in read_items("a.parquet", output.getvalue())]
+    assert fields == [(("matter", number),) for number in range(1001, 1201, 2)]
+
+
+def test_name_of_a_partition_is_not_trained_on():
+    Path("text=x").mkdir()
+    assert [item.text for item in read_items("text=x/a.parquet", format_parquet([{"body": "Rent"}]))] == ["Rent"]
 
 
 def test_parquet_file_of_spark_can_have_the_year_9999():
@@ -257,3 +337,5 @@ def test_missing_and_fractional_contract_numbers_are_those_of_the_source():
     for suffix in (".jsonl", ".json", ".parquet"):
         groups = [item.group for item in read_items(f"a{suffix}", FORMATTERS[suffix](records))]
         assert groups == ["7", "7", None, "7.5"]
+    rows = [["contract", "text"], *([value, "Rent"] for value in ("7.0", "7 ", "7.10", "NA", "NULL", "\\N", " "))]
+    assert [item.group for item in read_items("a.csv", format_rows(rows))] == ["7", "7", "7.10", *[None] * 4]

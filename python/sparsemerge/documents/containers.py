@@ -27,7 +27,7 @@ UNICODE_PATH_FIELD = 0x7075
 
 
 class _Member(NamedTuple):
-    """Exclusions also match `raw_name`, whose bytes of an unknown encoding are surrogate escapes."""
+    """Exclusions also match `raw_name` and `other_names`, whose undecoded bytes are surrogate escapes."""
 
     name: str
     size: int
@@ -35,6 +35,7 @@ class _Member(NamedTuple):
     raw_name: str
     fields: Fields = ()
     omissions: tuple[tuple[str, str], ...] = ()
+    other_names: tuple[str, ...] = ()
 
 
 def check_member(member: Source) -> Problem | None:
@@ -69,7 +70,7 @@ def iterate_members(source: Source, filter_member: MemberFilter) -> Iterator[Sou
 
 def _extract_member(parent: Source, member: _Member, limit: int, filter_member: MemberFilter) -> Source | Problem:
     names, paths = (*parent.member_names, _normalize_name(member.name)), set[str]()
-    for name in {member.name, *list_decodings(member.raw_name)}:
+    for name in {member.name}.union(*map(list_decodings, [member.raw_name, *member.other_names])):
         # Without the suffixes, a pattern for a directory also matches the archive that was made of it.
         parts = [os.path.realpath(parent.path), *parent.member_names, _normalize_name(name)]
         paths |= {"/".join(parts), "/".join([*(part.rpartition(".")[0] for part in parts[:-1]), parts[-1]])}
@@ -131,6 +132,6 @@ def _list_email(source: Source) -> Iterator[_Member]:
     if (content := source.read_content()) is None:
         raise ValueError(f"it exceeds {MAXIMUM_CONTRACT_BYTES >> 20} MiB; save its attachments")
     fields, parts = parse_email(content)
-    for raw_name, content, omissions in parts:
+    for raw_name, other_names, content, omissions in parts:
         name, read_content = list_decodings(raw_name)[0], functools.partial(bytes, content)
-        yield _Member(name, len(content), read_content, raw_name, fields, tuple(omissions.items()))
+        yield _Member(name, len(content), read_content, raw_name, fields, tuple(omissions.items()), other_names)

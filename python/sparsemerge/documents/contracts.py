@@ -6,6 +6,7 @@ import functools
 import hashlib
 import io
 import json
+import re
 import stat
 import unicodedata
 from collections.abc import Callable, Iterator
@@ -32,6 +33,10 @@ from sparsemerge.redaction.redactor import Context
 APPROVAL_REASONS = CONTAINER_REASONS | dict.fromkeys(TABLE_SUFFIXES, "table")
 RECORD_SUFFIXES = JSON_LINES_SUFFIXES + TABLE_SUFFIXES
 SYMBOL_BULLET = "\uf0b7"  # Some writers omit its font.
+# R, pandas and databases write these for a missing value.
+MISSING_GROUPS = ("", "NA", "N/A", "NaN", "nan", "<NA>", "NULL", "\\N")
+# Change it when the readers yield further members or parts of a container, because no review has shown those.
+CONTAINER_KEY_PREFIX = b"container 2\0"
 OFFICE_SUFFIXES = [".docx", ".docm", ".dotx", ".dotm", ".doc", ".dot", ".odt", ".ott", ".rtf", ".wpd"]
 EXTRACTORS: dict[str, Callable[[bytes, Path | None], Extraction]] = {
     ".txt": lambda content, _: extract_decoded_text(content, Extraction),
@@ -157,7 +162,7 @@ def _create_file_approval(source: Source, version: tuple[int, ...] | None = None
     reason = next((reason for suffix, reason in APPROVAL_REASONS.items() if source.has_suffix(suffix)), None)
     if source.member_names or not reason:
         return source.approval
-    digest = hashlib.sha256()
+    digest = hashlib.sha256(CONTAINER_KEY_PREFIX if source.has_suffix(*CONTAINER_REASONS) else b"")
     with source.open_content() as file:
         while block := file.read(1 << 20):
             digest.update(block)
@@ -211,18 +216,21 @@ def _read_records(source: Source) -> Iterator[Contract | Problem]:
             yield row
             continue
         location, cells = f"{source.location}:{row.number}", row.cells
+        all_cells = row.alternative_cells + (() if isinstance(cells, str) else cells)
+        fields = (*source.fields, *(cell for cell in all_cells if cell[0] not in TRAINED_FIELDS))
         if isinstance(cells, str):
-            yield Problem(location, "unreadable", cells, fields=source.fields)
+            yield Problem(location, "unreadable", cells, fields=fields)
             continue
-        fields = (*source.fields, *(cell for cell in row.alternative_cells + cells if cell[0] not in TRAINED_FIELDS))
         try:
             if _count_characters(record := dict(cells)) > MAXIMUM_CONTRACT_BYTES:
                 raise ValueError(SIZE_PROBLEM)
             objective, text = _encode_record(record)
-            keys = (key for key in ("id", "type", "label", "contract") if not is_missing(record.get(key)))
+            keys = (key for key in ("id", "type", "label") if not is_missing(record.get(key)))
             names = {key: _format_name(record[key]) for key in keys}
             identifier, kind = names.get("id") or location, names.get("type", "")
-            contract = Contract(text, identifier, kind, names.get("label"), objective, names.get("contract"))
+            contract = Contract(
+                text, identifier, kind, names.get("label"), objective, _format_group(record.get("contract"))
+            )
             contract = dataclasses.replace(contract, file_approval=get_approval(), fields=fields, is_record=True)
             yield _check_contract(location, contract)
         except UnicodeError:
@@ -243,6 +251,17 @@ def _format_name(value: object) -> str:
     """A table stores whole numbers as floats if one is missing. SQLite cannot store a surrogate escape."""
     text = str(int(value) if isinstance(value, float) and value.is_integer() else value)
     return text.encode(errors="backslashreplace").decode()
+
+
+def _format_group(value: object) -> str | None:
+    """Returns the same name for a "contract" in every format."""
+    text = "" if is_missing(value) else _format_name(value).strip()
+    return None if text in MISSING_GROUPS else re.sub(r"^(-?[0-9]+)\.0+$", r"\1", text)
+
+
+def list_groups(fields: Fields) -> list[str]:
+    """Returns each "contract" of a record: those of its alternative cells, and then its own."""
+    return list(filter(None, (_format_group(value) for name, value in fields if name == "contract")))
 
 
 def _encode_record(record: Any) -> tuple[str, str]:

@@ -1,5 +1,6 @@
 """Reads CSV and TSV files. The header, the delimiter and the quoting follow from the file, or it is refused."""
 
+import collections
 import contextlib
 import csv
 import dataclasses
@@ -9,7 +10,14 @@ import re
 from collections.abc import Callable, Iterable, Iterator
 from typing import IO, Any
 
-from sparsemerge.documents.columns import EXPECTED_COLUMNS, MAXIMUM_TITLE_ROWS, Row, create_renamer, has_standard_names
+from sparsemerge.documents.columns import (
+    EXPECTED_COLUMNS,
+    MAXIMUM_TITLE_ROWS,
+    TRAINED_FIELDS,
+    Row,
+    create_renamer,
+    has_standard_names,
+)
 from sparsemerge.documents.extraction import Fields, Problem
 from sparsemerge.documents.sources import MAXIMUM_CONTRACT_BYTES, Source
 
@@ -17,7 +25,8 @@ CSV_DELIMITERS = ",;\t|"
 # Prose has no such character, so a file with one of these delimiters often has no quoting.
 UNQUOTED_DELIMITERS = "\t|"
 HEADER_PREFIX_LENGTH, SAMPLE_ROW_COUNT = 1 << 20, 20
-COLUMN_NAME = re.compile(r"(?=.*[^\W\d_]).{1,64}", re.DOTALL)
+MAXIMUM_NAME_LENGTH = 64
+COLUMN_NAME = re.compile(rf"(?=.*[^\W\d_]).{{1,{MAXIMUM_NAME_LENGTH}}}", re.DOTALL)
 STANDARD_QUOTING: dict[str, Any] = {}
 NO_QUOTING: dict[str, Any] = {"quoting": csv.QUOTE_NONE, "skipinitialspace": False}
 # Spark writes \" for a quotation mark. Unlike with the escapechar of `csv`, other characters keep their backslash.
@@ -31,13 +40,17 @@ TextOpener = Callable[[], contextlib.AbstractContextManager[IO[str]]]
 
 @dataclasses.dataclass(frozen=True)
 class _Header:
-    """A row that names a trained column. It follows `row_index` rows, and ends after `line_count` lines."""
+    """A row that names a trained column. It follows `row_index` rows, and ends after `line_count` lines.
+
+    Each of `alternative_rows` could be the header too, so exclusions also match the fields under those names.
+    """
 
     cells: list[str]
     delimiter: str
     row_index: int
     line_count: int
     next_rows: list[list[str]]
+    alternative_rows: list[list[str]]
 
     @property
     def names(self) -> list[str]:
@@ -46,6 +59,23 @@ class _Header:
     @property
     def is_standard(self) -> bool:
         return has_standard_names(self.names)
+
+    @property
+    def has_only_names(self) -> bool:
+        return all(map(COLUMN_NAME.fullmatch, self.names))
+
+    @property
+    def trained_indices(self) -> list[int]:
+        rename = create_renamer(self.cells) or str
+        return [index for index, cell in enumerate(self.cells) if rename(cell) in TRAINED_FIELDS]
+
+    @property
+    def precedes_prose(self) -> bool:
+        """Whether it differs from the data rows: a trained column has a name of one word, and mostly long values."""
+        indices = [index for index in self.trained_indices if len(self.cells[index].split()) == 1]
+        rows = list(itertools.takewhile(lambda row: not _is_appended_header(row, self.cells), self.next_rows))
+        count = sum(_has_prose([row[index] for index in indices]) for row in rows if self.has_width(row))
+        return self.has_only_names and 2 * count > len(rows)
 
     @property
     def is_aligned(self) -> bool:
@@ -80,36 +110,52 @@ def read_delimited_rows(source: Source, open_text: TextOpener) -> Iterator[Row |
     # After a misaligned line, a row can be the rest of a text with unquoted line breaks. It gets that text's fields.
     previous_cells: Fields = ()
     continued_cells: Fields = ()
+    field_indices = sorted(set(range(len(names))) - set(header.trained_indices))
+    aliases = [(row[index], index) for row in header.alternative_rows for index in field_indices if index < len(row)]
     try:
         for row, lines in _iterate_rows(open_text, header, dialect):
             number += 1
             if not header.has_width(row):  # In a misaligned row, an exclusion could miss its field.
                 detail = f"it has {len(row)} cells, but the header has {len(names)}; put its text in quotes"
                 if _list_filled_cells(row):
-                    yield Row(number, detail)
+                    yield Row(number, detail, tuple(zip(names, row, strict=False)))
                     is_continuation = len(row) < len(names) and previous_cells
                     previous_cells = previous_cells if is_continuation else tuple(zip(names, row, strict=False))
                     continued_cells = previous_cells
                 continue
-            if sorted(row) == sorted(names):  # The header of an appended file.
-                names = row
+            if _is_appended_header(row, names):
+                names, aliases = row, []
                 continue
             cells, line_cells = tuple(zip(names, row, strict=False)), list[Fields]()
             if is_ambiguous or header.delimiter != ",":
                 line_cells = _split_lines(header, names, lines)
             if is_ambiguous and line_cells and header.delimiter != ",":  # With commas, quoting is the standard.
-                is_split = header.delimiter in UNQUOTED_DELIMITERS
-                detail = f"its {len(lines)} lines may be one quoted row or one row each, and are read as the "
-                detail += f"{'latter' if is_split else 'former'}; save the file as CSV with commas"
-                yield Problem(f"{source.location}:{number}", "possibly garbled", detail)
-                if is_split:
-                    yield from (Row(number + index, item, cells) for index, item in enumerate(line_cells))
-                    number += len(lines) - 1
-                    continue
-            yield Row(number, cells, tuple(itertools.chain(continued_cells, *line_cells)))
+                detail = f"its {len(lines)} lines are read as one quoted row, but may be one row each"
+                yield Problem(
+                    f"{source.location}:{number}", "possibly garbled", f"{detail}; save it as CSV with commas"
+                )
+            alias_cells = ((name, row[index]) for name, index in aliases if row[index])
+            yield Row(number, cells, tuple(itertools.chain(continued_cells, alias_cells, *line_cells)))
             previous_cells, continued_cells = cells, ()
     except csv.Error as error:
         yield Row(number + 1, f"it is not CSV ({error}), so the rest is not read")
+
+
+def _is_appended_header(row: list[str], names: list[str]) -> bool:
+    """Reports whether `row` names a trained column and has most of `names`, in any order and letter case."""
+    if max(map(len, row)) > max(MAXIMUM_NAME_LENGTH, *map(len, names)):
+        return False
+    if not create_renamer(row):
+        return False
+    keys, row_keys = (_list_keys(cells) for cells in (names, row))
+    return 2 * len(keys & row_keys) > len(keys)
+
+
+def _list_keys(row: list[str]) -> set[str]:
+    """In a table of one column, a text that ends with "content" must not resemble the name "text"."""
+    names = [cell.strip().lower() for cell in _list_filled_cells(row)]
+    rename = create_renamer(names) if names[1:] else None
+    return set(map(rename or str, names))
 
 
 def _split_lines(header: _Header, names: list[str], lines: list[str]) -> list[Fields]:
@@ -132,23 +178,34 @@ def _find_header(prefix: str) -> _Header | None:
         later = [
             item for item in candidates if item.line_count > header.line_count and item.names[1:] and item.next_rows
         ]
+        rivals = [item for item in later if item.is_standard and item.delimiter == header.delimiter]
         if header.is_standard:
             is_title = not header.names[1:] and any(item.is_standard for item in later)
         elif header.names[1:]:
             is_title = bool(later) and not header.is_aligned
-            is_title |= any(item.is_standard and item.delimiter == header.delimiter for item in later)
+            is_title |= not any(map(_has_prose, header.next_rows[:1])) and any(
+                item.precedes_prose or not header.has_only_names or len(item.names) > len(header.cells)
+                for item in rivals
+            )
         else:
             siblings = [item for item in candidates if item.line_count == header.line_count]
             is_title = bool(later) or any(map(_precedes_wider_table, siblings))
         if not is_title:
-            return header
+            rows = [item.cells for item in rivals if item.has_only_names]
+            return dataclasses.replace(header, alternative_rows=header.alternative_rows + rows)
     return None
 
 
 def _precedes_wider_table(header: _Header) -> bool:
-    widths = {len(row) for row in header.next_rows}
-    is_wider = any(_count_used_columns(row) > _count_used_columns(header.cells) for row in header.next_rows)
-    return len(header.next_rows) > 1 and len(widths) == 1 and is_wider
+    """A table can have further titles and a footer, of other widths. Then it must begin with names."""
+    widths = collections.Counter(map(len, header.next_rows))
+    rows = [row for row in header.next_rows if 2 * widths[len(row)] > len(header.next_rows)]
+    is_wider = any(_count_used_columns(row) > _count_used_columns(header.cells) for row in rows)
+    return (
+        len(rows) > 1
+        and is_wider
+        and (len(widths) == 1 or all(map(COLUMN_NAME.fullmatch, _list_filled_cells(rows[0]))))
+    )
 
 
 def _list_headers(prefix: str, delimiter: str) -> Iterator[_Header]:
@@ -159,13 +216,17 @@ def _list_headers(prefix: str, delimiter: str) -> Iterator[_Header]:
         rows.pop()  # It is incomplete.
     for index, (row, line_count) in enumerate(items[:MAXIMUM_TITLE_ROWS]):
         if create_renamer(_list_filled_cells(row)):
-            header = _Header(row, delimiter, index, line_count, list(filter(_list_filled_cells, rows[index + 1 :])))
+            next_rows = list(filter(_list_filled_cells, rows[index + 1 :]))
+            full_rows = [item for item in rows[:index] if _count_used_columns(item) >= max(2, _count_used_columns(row))]
+            header = _Header(row, delimiter, index, line_count, next_rows, full_rows)
             yield from [header] if _follows_titles(header, rows[:index]) else []
 
 
 def _follows_titles(header: _Header, previous_rows: list[list[str]]) -> bool:
     """Reports whether `header` cannot be a data row of a table that begins in `previous_rows`."""
     if not any(map(_list_filled_cells, previous_rows)):
+        return True
+    if header.names[1:] and header.precedes_prose and not any(map(_has_prose, header.alternative_rows)):
         return True
     if header.is_standard:
         # The header of pandas begins with an empty cell.
@@ -175,10 +236,9 @@ def _follows_titles(header: _Header, previous_rows: list[list[str]]) -> bool:
         return not has_full_row and (header.is_aligned or not header.next_rows)
     width = _count_used_columns(header.cells)
     has_full_row = any(_list_filled_cells(row)[1:] and _count_used_columns(row) >= width for row in previous_rows)
-    has_names = all(map(COLUMN_NAME.fullmatch, header.names))
     # In a table of one column, a title cannot be told from the header unless an empty row follows it.
     is_separate = bool(header.names[1:]) or not _list_filled_cells(previous_rows[-1])
-    return not has_full_row and has_names and is_separate and header.is_aligned
+    return not has_full_row and header.has_only_names and is_separate and header.is_aligned
 
 
 def _find_dialect(open_text: TextOpener, header: _Header, is_tsv: bool) -> dict[str, Any]:
@@ -197,9 +257,9 @@ def _find_dialect(open_text: TextOpener, header: _Header, is_tsv: bool) -> dict[
             if _check_widths(open_text, header, dialect):
                 return dialect
         except csv.Error as error:
-            is_truncated = str(error) == "unexpected end of data" and dialect["delimiter"] == ","
-            if dialect is dialects[0] and (is_truncated or "field limit" in str(error)):
-                break
+            # Without quoting, the lines of a truncated cell would become rows that lack its fields.
+            if str(error) == "unexpected end of data" or "field limit" in str(error):
+                return dialect
     return dialects[0]
 
 
@@ -232,6 +292,10 @@ def _iterate_rows(
 def _remove_marks(lines: Iterable[str]) -> Iterator[str]:
     """Each of several concatenated files can begin with a byte order mark."""
     return (line.lstrip("\N{BYTE ORDER MARK}") for line in lines)
+
+
+def _has_prose(row: list[str]) -> bool:
+    return any(len(cell) > MAXIMUM_NAME_LENGTH for cell in row)
 
 
 def _list_filled_cells(row: list[str]) -> list[str]:

@@ -43,14 +43,24 @@ STANDARD_HEADER_LINE = re.compile(
 # A mailing list appends its footer to the encoded body.
 BASE64_END = re.compile(rb"=\r?\n\r?\n|\n[-_]{2}")
 HEADER_END = re.compile(rb"\n\r?\n|\r\r(?!\n)|\Z")
-ENCODED_WORD = re.compile(r"=\?([^?\s*]*)[^?\s]*\?([bq])\?(.{0,2000}?)\?=(?:\s+(?==\?[^?\s]*\?[bq]\?))?", re.IGNORECASE)
+WORD_START = r"=\?[^?\s]*+\?[bq]\?"
+# A word ends before the start of the next one, so the time is linear even if none is terminated.
+ENCODED_WORD = re.compile(
+    rf"=\?([^?\s*]*+)[^?\s]*+\?([bq])\?((?:(?!\?=|{WORD_START}).)*+)\?=(?:\s+(?={WORD_START}))?", re.IGNORECASE
+)
+# An unquoted name can have a semicolon, so it ends only at the next parameter.
+UNQUOTED_NAME = re.compile(r'(?i);\s*+(?:file)?name\s*+=\s*+([^"].*?)(?=;\s*+(?:[\w*-]++=|$)|$)')
 FLOWED_LINE_END = re.compile(r"(?<!^--) \n(?=[^\n>])", re.MULTILINE)
 
 
 class EmailPart(NamedTuple):
-    """A body or an attachment. `name` has surrogate escapes for bytes of an unknown encoding."""
+    """A body or an attachment. `name` has surrogate escapes for bytes of an unknown encoding.
+
+    Exclusions also match `other_names`, which another mail program would show.
+    """
 
     name: str
+    other_names: tuple[str, ...]
     content: bytes
     omissions: dict[str, str]
 
@@ -73,15 +83,18 @@ class _Part(Message):
         except (TypeError, ValueError):  # The continuations of some parameter are numbered inconsistently.
             match = re.search(rf'(?i);\s*{param}[*\d]*=\s*(?:"([^"]*)"|([^;]*))', self.get(header, ""))
             return match[1] or match[2] if match else failobj
-        if isinstance(value, tuple):
-            content = bytes(ord(character) & 0xFF for character in value[2])  # Surrogate escapes occur too.
-            return _decode_word(content, value[0] or "")
-        return value
+        return _decode_parameter(value) if isinstance(value, tuple) else value
+
+
+def _decode_parameter(value: tuple[Any, ...]) -> str:
+    """`value` has the charset, language and bytes of RFC 2231. Surrogate escapes occur among the latter."""
+    return _decode_word(bytes(ord(character) & 0xFF for character in value[2]), value[0] or "")
 
 
 def parse_email(content: bytes) -> tuple[Fields, list[EmailPart]]:
     """Returns the fields that exclusions match, and the parts. Raises ValueError if `content` is no email."""
-    message = _parse_part(content.removeprefix(codecs.BOM_UTF8).lstrip(b"\r\n"))
+    content, line_count = _repair_headers(content.removeprefix(codecs.BOM_UTF8).lstrip(b"\r\n"))
+    message = _parse_part(content)
     if not any(name in message for name in ("from", "date", "subject", "content-type")):
         raise ValueError("it has no email headers")
     fields: list[tuple[str, object]] = []
@@ -97,12 +110,15 @@ def parse_email(content: bytes) -> tuple[Fields, list[EmailPart]]:
         counts[name] += 1
         if _is_body(part) and counts[name] > 1:
             name = name.replace(".", f"-{counts[name]}.")
-        parts.append(_decode_part(part, name))
+        parts.append(EmailPart(name, tuple(_list_file_names(part)[1:]), *_decode_part(part, name)))
+    if line_count and parts:
+        detail = f"{line_count} lines before its last header are not read; put an empty line before the body"
+        parts[0].omissions.setdefault("possibly garbled", detail)
     return tuple(fields), parts
 
 
 def _parse_part(content: bytes) -> Message:
-    return email.message_from_bytes(_repair_headers(content), _Part, policy=_RawHeaderPolicy())
+    return email.message_from_bytes(content, _Part, policy=_RawHeaderPolicy())
 
 
 def _repair_part(part: Any) -> Any:
@@ -113,11 +129,14 @@ def _repair_part(part: Any) -> Any:
         return part
     headers = "".join(f"{name}: {value}\n" for name, value in part.raw_items())
     del part["content-transfer-encoding"]
-    return _parse_part(headers.encode(errors="surrogateescape") + part.get_payload(decode=True))
+    return _parse_part(_repair_headers(headers.encode(errors="surrogateescape") + part.get_payload(decode=True))[0])
 
 
-def _repair_headers(content: bytes) -> bytes:
-    """Makes a line without a name continue its header. The parser would take all later headers for the body."""
+def _repair_headers(content: bytes) -> tuple[bytes, int]:
+    """Makes a line without a name continue its header. The parser would take all later headers for the body.
+
+    Also returns the number of such lines that could belong to the body.
+    """
     end = next(HEADER_END.finditer(content)).start()
     lines = content[:end].splitlines(keepends=True)
     pairs = enumerate(itertools.pairwise([b"", *lines]))
@@ -128,11 +147,15 @@ def _repair_headers(content: bytes) -> bytes:
     )
     last_index = max(indices, default=-1)
     if not any(map(HEADER_LINE.match, lines[: last_index + 1])):
-        return content
+        return content, 0
+    line_count = sum(
+        not (HEADER_LINE.match(line) or line[:1] in b" \t" or previous.rstrip().endswith(b";"))
+        for previous, line in itertools.pairwise(lines[: last_index + 1])
+    )
     for index, line in enumerate(lines[: last_index + 1]):
         match = HEADER_LINE.match(line)
         lines[index] = match[1] + b":" + line[match.end() :] if match else line if line[:1] in b" \t" else b" " + line
-    return b"".join([*lines, content[end:]])
+    return b"".join([*lines, content[end:]]), line_count
 
 
 def _decode_header(value: str) -> str:
@@ -185,33 +208,39 @@ def _has_html_body(parts: list[Any]) -> bool:
 
 
 def _is_body(part: Message) -> bool:
-    is_attachment = _get_file_name(part) or part.get_content_disposition() == "attachment"
+    is_attachment = _list_file_names(part) or part.get_content_disposition() == "attachment"
     return not is_attachment and part.get_content_type() in ("text/plain", "text/html")
 
 
-def _get_file_name(part: Message) -> str:
-    name = str(part.get_param("filename", "", "content-disposition") or part.get_param("name", "") or "")
-    return _decode_header(name).strip()
+def _list_file_names(part: Any) -> list[str]:
+    """Returns all that its headers give, in the order of precedence: a name of RFC 2231 has no lost characters."""
+    names = []
+    for header, key in (("content-disposition", "filename"), ("content-type", "name")):
+        with contextlib.suppress(TypeError, ValueError):  # get_param accepts inconsistent continuations.
+            values = (value for name, value in part.get_params([], header) if name.lower() == key)
+            names += [_decode_parameter(value) for value in values if isinstance(value, tuple)]
+        names += [*UNQUOTED_NAME.findall(part.get(header, "")), str(part.get_param(key, "", header))]
+    return list(dict.fromkeys(filter(None, (_decode_header(name).strip() for name in names))))
 
 
 def _get_part_name(part: Message) -> str:
-    name = _get_file_name(part) or ("body" if _is_body(part) else "attachment")
+    name = next(iter(_list_file_names(part)), "body" if _is_body(part) else "attachment")
     if part.get_content_type() in EMAIL_TYPES:
         return name if name.lower().endswith(".eml") else f"{name}.eml"
     return name if re.search(r"\.[A-Za-z]\w{1,6}$", name) else name + SUFFIXES.get(part.get_content_type(), "")
 
 
-def _decode_part(part: Any, name: str) -> EmailPart:
-    """Text in a declared encoding becomes UTF-8 with a byte order mark, which overrides a declaration in HTML."""
+def _decode_part(part: Any, name: str) -> tuple[bytes, dict[str, str]]:
+    """Returns its content and omissions. Declared text gets the byte order mark of UTF-8, which overrides HTML's."""
     if part.get_content_maintype() == "multipart":
-        return EmailPart(name, b"", {"unreadable": "the boundary between its parts is missing; save the email again"})
+        return b"", {"unreadable": "the boundary between its parts is missing; save the email again"}
     encoding = re.split(r"[\s;(]", part.get("content-transfer-encoding", "").lower().strip('"'))[0]
     del part["content-transfer-encoding"]
     part["content-transfer-encoding"] = "8bit" if encoding == "base64" else encoding
     content, omissions = part.get_payload(decode=True) or b"", {}
     content = _decode_base64(BASE64_END.split(content, 1)[0]) if encoding == "base64" else content
     if not name.lower().endswith(TEXT_SUFFIXES):
-        return EmailPart(name, content, {})
+        return content, {}
     charset = str(part.get_param("charset") or "us-ascii").strip().lower()
     try:
         if charset not in ("us-ascii", "ascii") and content:
@@ -223,4 +252,4 @@ def _decode_part(part: Any, name: str) -> EmailPart:
         text = re.sub(r"(?m)^(\ufeff?) ", r"\1", content.decode(errors="surrogateescape").replace("\r\n", "\n"))
         text = FLOWED_LINE_END.sub("" if str(part.get_param("delsp")).lower() == "yes" else " ", text)
         content = text.encode(errors="surrogateescape")
-    return EmailPart(name, content, omissions)
+    return content, omissions

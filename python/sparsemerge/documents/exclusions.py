@@ -13,6 +13,7 @@ from pathlib import Path
 from sparsemerge.documents.access_thread import record_access
 from sparsemerge.documents.extraction import MEMBER_PATH_FIELD, Fields
 from sparsemerge.documents.spellings import (
+    NUMBER,
     REPLACEMENT,
     flatten_fields,
     list_field_names,
@@ -89,6 +90,7 @@ class PathMatcher:
         self._prefix_expressions = [_compile_forms([prefix]) for prefix in prefixes]
         self._field_expressions: dict[tuple[bool, bool], dict[Exclusion, re.Pattern[str]]] = {}
         self._match_short_field = functools.lru_cache(CACHED_FIELD_COUNT)(self._match_field)
+        self._may_match_number = functools.lru_cache(CACHED_FIELD_COUNT)(self._has_numeric_form)
 
     def match_path(self, path: str, uses_current_root: bool = True) -> set[Exclusion]:
         """Returns the exclusions that match the end of `path`, from a component below one of their roots on."""
@@ -107,10 +109,18 @@ class PathMatcher:
         """
         matches = set[Exclusion]()
         for name, value in flatten_fields(fields) if self.forms else ():
+            if not self._may_match_number(name) and NUMBER.fullmatch(value):  # An embedding has hundreds per row.
+                continue
             matches |= (self._match_short_field if len(value) <= MAXIMUM_CACHED_LENGTH else self._match_field)(
                 name, value
             )
         return matches
+
+    def _has_numeric_form(self, name: str) -> bool:
+        """Reports whether all letters of some pattern occur in `name` or in the exponent of a number."""
+        letters = {"e", *"".join(list_field_names(name))}
+        forms = set[str]().union(*self.forms.values())
+        return any(all(item in letters for item in form if item.isalpha()) for form in forms)
 
     def _match_field(self, name: str, value: str) -> set[Exclusion]:
         if is_member := name == MEMBER_PATH_FIELD:

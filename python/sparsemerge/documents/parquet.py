@@ -1,5 +1,6 @@
 """Reads the rows of a Parquet file as the values that JSON Lines would hold."""
 
+import decimal
 import itertools
 import json
 import re
@@ -10,7 +11,7 @@ from typing import Any
 
 import numpy
 
-from sparsemerge.documents.columns import Row
+from sparsemerge.documents.columns import TEXT_COLUMN, TRAINED_FIELDS, Row
 from sparsemerge.documents.sources import Source
 from sparsemerge.errors import SparsemergeError
 
@@ -26,16 +27,29 @@ def read_parquet_rows(source: Source) -> Iterator[Row]:
         raise SparsemergeError('Parquet needs pyarrow; run `pip install "sparsemerge[parquet]"`') from None
     # A partitioned data set has some columns only in the names of its directories.
     pairs = re.findall(r"([^/=]+)=([^/]*)/", source.location)
-    partitions = tuple((name, urllib.parse.unquote(value)) for name, value in pairs)
+    all_partitions = tuple((name, urllib.parse.unquote(value)) for name, value in pairs)
+    # The name of a directory is never trained on.
+    untrained = tuple(
+        item for item in all_partitions if item[0] in TRAINED_FIELDS or TEXT_COLUMN.fullmatch(item[0].lower())
+    )
+    partitions = tuple(item for item in all_partitions if item not in untrained)
     with source.open_content() as file:
         # The scan forks, so it must start no threads. Nanoseconds cannot express Spark's dates after the year 2262.
         table = pyarrow.parquet.ParquetFile(
             file, buffer_size=1 << 20, pre_buffer=False, coerce_int96_timestamp_unit="us"
         )
-        numbers = itertools.count(1)
+        numbers, ranges = itertools.count(), _list_index_ranges(table.schema_arrow)
         for batch in table.iter_batches(PARQUET_BATCH_ROWS, use_threads=False):
             for values in zip(*map(_convert_array, batch.columns), strict=True):
-                yield Row(next(numbers), (*partitions, *zip(batch.schema.names, values, strict=True)))
+                index = next(numbers)
+                indices = ((name, start + index * step) for name, start, step in ranges)
+                yield Row(index + 1, (*partitions, *indices, *zip(batch.schema.names, values, strict=True)), untrained)
+
+
+def _list_index_ranges(schema: Any) -> list[tuple[str, int, int]]:
+    """Returns the name, start and step of each named index of consecutive numbers. pandas stores no column for it."""
+    items = (item for item in (schema.pandas_metadata or {}).get("index_columns", []) if isinstance(item, dict))
+    return [(str(item["name"]), item["start"], item["step"]) for item in items if item.get("name") is not None]
 
 
 def _convert_array(array: Any) -> list[Any]:
@@ -65,9 +79,15 @@ def _convert_array(array: Any) -> list[Any]:
     if types.is_float32(kind):  # As a double, 10452.002 would become 10452.001953125.
         return [value and float(str(numpy.float32(value))) for value in array.to_pylist()]
     if types.is_decimal(kind):
-        return [value if value is None else json.loads(f"{value:f}") for value in array.to_pylist()]
+        return [value if value is None else _convert_decimal(value) for value in array.to_pylist()]
     values = (array.cast("large_binary") if types.is_string(kind) or types.is_large_string(kind) else array).to_pylist()
     return [value.decode(errors="surrogateescape") if isinstance(value, bytes) else value for value in values]
+
+
+def _convert_decimal(value: decimal.Decimal) -> object:
+    """Returns text if a float would lose digits."""
+    number = json.loads(text := f"{value:f}")
+    return number if decimal.Decimal(str(number)) == value else text
 
 
 def _convert_nested(array: Any) -> list[Any]:

@@ -15,7 +15,7 @@ from tqdm import tqdm
 from sparsemerge.documents import exclusion_store, identities, storage
 from sparsemerge.documents.access_thread import call_in_access_thread
 from sparsemerge.documents.containers import CONTAINER_REASONS, check_member
-from sparsemerge.documents.contracts import RECORD_SUFFIXES, Contract, has_records, is_container, read_file
+from sparsemerge.documents.contracts import RECORD_SUFFIXES, Contract, has_records, is_container, list_groups, read_file
 from sparsemerge.documents.exclusion_store import EXCLUSIONS_FILE_NAME, LIFTED_PREFIX, ExcludedText
 from sparsemerge.documents.exclusions import Exclusion
 from sparsemerge.documents.extraction import Fields, Problem
@@ -225,9 +225,8 @@ class Selection:
                 if isinstance(item, Problem):
                     is_complete &= not item.is_retried(path)
                     self._unread_problems += [item] if exclusions and item.kind in KINDS_WITHOUT_TEXT else []
-                    continue
-                if item.group:
-                    exclusions |= self._group_exclusions.get(compute_group_key(item.group), set())
+                for group in list_groups(item.fields):
+                    exclusions |= self._group_exclusions.get(compute_group_key(group), set())
                     has_groups = True
                 new_texts += self._add_texts(item, str(path), exclusions) if exclusions else []
             has_new_groups |= group_digest != self._group_digest
@@ -259,12 +258,17 @@ class Selection:
                 exclusions.setdefault(key, set()).add(exclusion)
         return exclusions
 
-    def _add_texts(self, contract: Contract, location: str, exclusions: set[Exclusion]) -> list[ExcludedText]:
-        """Returns those that are new."""
-        records = [compute_fingerprints(contract.training_record, self.key)]
-        group_key = identities.compute_hash(contract.group) if contract.group else int(records[0][0])
-        if contract.group:
-            records.append(join_fingerprints(key := compute_group_key(contract.group), []))
+    def _add_texts(self, item: Contract | Problem, location: str, exclusions: set[Exclusion]) -> list[ExcludedText]:
+        """Returns those that are new. A record without text still excludes its "contract"."""
+        if isinstance(item, Contract):
+            group, records = item.group, [compute_fingerprints(item.training_record, self.key)]
+        elif groups := list_groups(item.fields):
+            group, records = groups[-1], []
+        else:
+            return []
+        group_key = identities.compute_hash(group) if group else int(records[0][0])
+        if group:
+            records.append(join_fingerprints(key := compute_group_key(group), []))
             self._group_exclusions.setdefault(key, set()).update(exclusions)
         texts = {
             (exclusion, int(record[0])): ExcludedText(exclusion, location, group_key, False, record)

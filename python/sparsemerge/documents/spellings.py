@@ -2,6 +2,7 @@
 
 import ast
 import contextlib
+import datetime
 import decimal
 import itertools
 import json
@@ -37,12 +38,19 @@ LOCAL_NUMBERS = [
     for groups, point in ((r",'\u2019\s", "."), (r".'\u2019\s", ","))
 ]
 TIMESTAMP = re.compile(r"(\d{4}-\d\d-\d\d)[T ](\d\d:\d\d(?::\d\d)?)([-+.:\dZ ]*)")
-LIST_SEPARATOR = re.compile("[;|]")
+# An item can contain the later separators, as in "Acme, Inc.; Bolt".
+LIST_SEPARATORS = [re.compile(f"[{characters}]") for characters in (";|", r";|\t\r\n", r";|\t\r\n,")]
+KEYED_ITEM = re.compile(r"""(['"])([^'"]*)\1: *(?:'([^']*)'|"([^"]*)"|([^,'"\[\]{}]+))""")
 QUOTED_ITEM = re.compile(r"""'([^']*)'|"([^"]*)"|([^,'"\[\]{}]+)""")
 ADDRESS = re.compile(r"""((?:"[^"@]{1,64}"|(?<![^\s<>,;:"()\[\]])[^\s<>,;:"()\[\]@]++)@[\w.-]+)""")
 NAME_SEPARATOR = re.compile(r"""[,;:<>"()\[\]]""")
 ENCLOSING_CHARACTERS = " ,;:<>\"'"
 MAXIMUM_LITERAL_LENGTH = 1 << 20
+# A longer value with undecoded bytes and control characters is binary, such as a PDF file in a Parquet column.
+MAXIMUM_PADDED_LENGTH = 256
+CONTROL_CHARACTER = re.compile(r"[\0-\x08]")
+# Windows decodes the bytes that its code page 1252 lacks as control characters.
+UNDEFINED_BYTES = {byte: 0xDC00 + byte for byte in b"\x81\x8d\x8f\x90\x9d"}
 
 
 def list_decodings(text: str) -> list[str]:
@@ -59,6 +67,14 @@ def list_decodings(text: str) -> list[str]:
                 )
             )
     return list(dict.fromkeys(decodings)) or [text]
+
+
+def repair_mojibake(text: str, encoding: str = "cp1252") -> list[str]:
+    """Returns the original of `text` if that can be UTF-8 that was decoded as `encoding`, as a spreadsheet does."""
+    if not text.isascii():
+        with contextlib.suppress(UnicodeError):
+            return [text.translate(UNDEFINED_BYTES).encode(encoding, "surrogateescape").decode()]
+    return []
 
 
 def list_spellings(text: str) -> set[str]:
@@ -80,9 +96,9 @@ def mask_non_ascii(text: str) -> str:
 
 
 def list_pattern_numbers(pattern: str) -> set[str]:
-    """Returns `pattern`, a VALUE or NAME=VALUE, as it matches a number that has lost its leading or trailing zeros."""
+    """Returns `pattern`, a VALUE or NAME=VALUE, as it matches a number or timestamp in another format."""
     name, separator, value = pattern.rpartition("=")
-    values = _list_numbers(value) | {re.sub(r"^0+(?=[0-9]+\.[0-9*?]+$)", "", value)}
+    values = _list_numbers(value) | _list_instants(value) | {re.sub(r"^0+(?=[0-9]+\.[0-9*?]+$)", "", value)}
     return {name + separator + item for item in values}
 
 
@@ -112,11 +128,13 @@ def parse_literal(text: str) -> object:
 
 def _parse_collection(text: str) -> object:
     """A cell can hold a list or a dictionary. NumPy prints no commas, and PostgreSQL prints braces."""
-    if not (text.startswith(("[", "{")) and text.endswith(("]", "}"))):
+    if not (text.startswith(("[", "{", "('", '("')) and text.endswith(("]", "}", ")"))):
         return None
-    if isinstance(value := parse_literal(text), dict):
+    if isinstance(value := parse_literal(text), dict) or (value and "{" in text[1:]):
         return value
-    return [value, *("".join(groups).strip() for groups in QUOTED_ITEM.findall(text[1:-1]) if "{" not in text[1:])]
+    # The representation of a NumPy array, of NaN or of a date is no literal.
+    entries = ({key: "".join(groups).strip()} for _, key, *groups in KEYED_ITEM.findall(text))
+    return [value, *entries, *("".join(groups).strip() for groups in QUOTED_ITEM.findall(text[1:-1]))]
 
 
 def list_field_names(name: str) -> set[str]:
@@ -128,17 +146,32 @@ def list_field_names(name: str) -> set[str]:
 
 def list_field_values(value: str) -> set[str]:
     """Returns the spellings of `value`, of each item if it is a list, and of the numbers and dates among them."""
-    items, texts = {value}, list_decodings(value)
-    with contextlib.suppress(UnicodeError):  # A spreadsheet has opened UTF-8 as Windows-1252, and saved that.
-        texts += [] if value.isascii() else [value.encode("cp1252").decode()]
-    for text in texts:
-        items.update([text], (item.strip().strip("\"'") for item in [text, *LIST_SEPARATOR.split(text)]))
+    if (
+        len(value) > MAXIMUM_PADDED_LENGTH
+        and CONTROL_CHARACTER.search(value.rstrip("\0"))
+        and UNDECODED_BYTE.search(value)
+    ):
+        return {value}
+    items = {value}
+    for text in list_decodings(value) + repair_mojibake(value):
+        parts = {text, *(part for separator in LIST_SEPARATORS for part in separator.split(text))}
+        items.update([text], (part.strip().strip(marks) for part in parts for marks in ("\"'", "\"'()")))
         items.update(split_addresses(text) if "@" in text else ())
     for item in list(items):
         items |= _list_numbers(item.removeprefix('="'))  # Exports keep Excel from dropping zeros with ="007".
         if match := TIMESTAMP.fullmatch(item):
             items.update([match[1]], (f"{match[1]}{mark}{match[2]}{end}" for mark in "T " for end in ("", match[3])))
+            items |= _list_instants(item) | _list_instants(re.sub(r" *(Z|[-+][\d:]+)$", "", item))
     return {spelling for item in items if item or not value for spelling in list_spellings(item)}
+
+
+def _list_instants(text: str) -> set[str]:
+    """Returns the timestamp `text` as Python prints it, in its own time zone and in UTC."""
+    if match := TIMESTAMP.fullmatch(text.upper()):
+        with contextlib.suppress(ValueError, OverflowError):
+            time = datetime.datetime.fromisoformat(f"{match[1]}T{match[2]}{match[3].replace(' ', '')}")
+            return {str(time), str(time.astimezone(datetime.UTC) if time.tzinfo else time)}
+    return set()
 
 
 def _list_numbers(text: str) -> set[str]:

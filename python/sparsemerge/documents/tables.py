@@ -26,7 +26,7 @@ from sparsemerge.documents.delimited_text import read_delimited_rows
 from sparsemerge.documents.extraction import Fields, Problem
 from sparsemerge.documents.parquet import read_parquet_rows
 from sparsemerge.documents.sources import MAXIMUM_CONTRACT_BYTES, Source
-from sparsemerge.documents.spellings import flatten_fields, parse_literal
+from sparsemerge.documents.spellings import flatten_fields, parse_literal, repair_mojibake
 
 JSON_LINES_SUFFIXES = (".jsonl", ".ndjson", ".jsonl.gz", ".jsonl.xz")
 # These often hold other data than contracts, so they need an approval.
@@ -88,15 +88,20 @@ def _sample_content(source: Source) -> bytes:
 
 
 def _add_raw_cells(row: Row, encoding: str) -> Row:
-    """A code page is only detected, so exclusions also get the bytes of the fields, which they match in all others."""
-    if isinstance(row.cells, str):
-        return row
-    raw_cells = []
-    for cell in flatten_fields(cell for cell in row.cells + row.alternative_cells if cell[0] not in TRAINED_FIELDS):
+    """A code page is only detected, so exclusions also get the bytes of the fields, which they match in all others.
+
+    A row whose text is also valid UTF-8 is refused, because redaction would miss a term in the wrong reading.
+    """
+    cells, raw_cells = (*row.alternative_cells, *(() if isinstance(row.cells, str) else row.cells)), []
+    for cell in flatten_fields(cell for cell in cells if cell[0] not in TRAINED_FIELDS):
         with contextlib.suppress(UnicodeEncodeError):  # It has a JSON escape.
             name, value = (text.encode(encoding, "surrogateescape").decode("ascii", "surrogateescape") for text in cell)
             raw_cells += [(name, value)] if (name, value) != cell else []
-    return row._replace(alternative_cells=(*row.alternative_cells, *raw_cells))
+    texts = flatten_fields(cell for cell in cells if cell[0] in TRAINED_FIELDS)
+    if any(repair_mojibake(text, encoding) for _, text in texts):
+        detail = f"its text is UTF-8, but other rows are {encoding}; save the whole file as UTF-8"
+        return Row(row.number, detail, (*raw_cells, *cells))
+    return row._replace(alternative_cells=(*raw_cells, *row.alternative_cells))
 
 
 def _rename_columns(source: Source, rows: Iterator[Row | Problem]) -> Iterator[Row | Problem]:
@@ -110,8 +115,10 @@ def _rename_columns(source: Source, rows: Iterator[Row | Problem]) -> Iterator[R
         yield from [source.create_problem(*problem)] if first_cells else first_rows
         return
     for row in itertools.chain(first_rows, rows):
-        if isinstance(row, Problem) or isinstance(row.cells, str):
+        if isinstance(row, Problem):
             yield row
+        elif isinstance(row.cells, str):
+            yield row._replace(alternative_cells=tuple((rename(name), value) for name, value in row.alternative_cells))
         elif cells := tuple(
             (rename(name), value) for name, value in row.cells if value != "" and not is_missing(value)
         ):

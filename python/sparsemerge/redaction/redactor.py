@@ -1,10 +1,12 @@
 """Replaces the spans of a contract that the firm withholds."""
 
+import bisect
 import dataclasses
 import hashlib
 import hmac
 import itertools
 import json
+import re
 from collections.abc import Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, Any, Protocol
 
@@ -26,6 +28,10 @@ STRUCTURAL_VALUES: dict[str, tuple[object, ...]] = {
 }
 # A template may render the values of these keys whole, so their own keys and STRUCTURAL_VALUES are text too.
 DATA_KEYS = {"arguments", "documents", "chat_template_kwargs"}
+# JSON in a JSON string has several backslashes. Two escapes form a character beyond U+FFFF.
+JSON_ESCAPE = re.compile(
+    r"(?<!\\)\\++(?:u[dD][89abAB][0-9a-fA-F]{2}\\++u[dD][c-fC-F][0-9a-fA-F]{2}|u[0-9a-fA-F]{4}|[nrt])"
+)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -94,9 +100,25 @@ class Redactor:
         return _replace_spans(texts, replacements, _create_substitutes(text, replacements, None))
 
     def _find_replacements(self, text: str, context: Context) -> list[Replacement]:
-        replacements = [Replacement(span) for span in self._matcher.find_spans(text)]
+        replacements = [Replacement(span) for span in self._matcher.find_spans(text) + self._find_escaped_spans(text)]
         replacements += [item for finder in self._pseudonymizers for item in finder.find_replacements(text, context)]
         return _merge_replacements(replacements)
+
+    def _find_escaped_spans(self, text: str) -> list[Span]:
+        """Finds the terms in a copy of `text` whose JSON escapes are decoded, wherever they occur."""
+        # For each escape, its offset in the copy, and the number of characters that the copy lacks after it.
+        offsets, shifts = list[int](), [0]
+
+        def decode_escape(match: re.Match[str]) -> str:
+            offsets.append(match.start() - shifts[-1])
+            shifts.append(shifts[-1] + len(match[0]) - 1)
+            return json.loads('"' + re.sub(r"\\+", r"\\", match[0]) + '"')
+
+        decoded_text = JSON_ESCAPE.sub(decode_escape, text) if "\\" in text else text
+        return [
+            Span(*(offset + shifts[bisect.bisect_left(offsets, offset)] for offset in (span.start, span.end)))
+            for span in (self._matcher.find_spans(decoded_text) if offsets else ())
+        ]
 
 
 def mask_substitutes(text: str, substitutes: Iterable[str]) -> str:

@@ -6,9 +6,10 @@ import io
 import itertools
 import re
 from pathlib import Path
+from typing import Any
 
 from sparsemerge.documents.decoding import detect_encoding
-from sparsemerge.documents.spellings import REPLACEMENT, list_decodings
+from sparsemerge.documents.spellings import REPLACEMENT, list_decodings, repair_mojibake
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.redaction.matching import LEGAL_FORMS, compute_key
 
@@ -17,9 +18,12 @@ MAXIMUM_FILE_BYTES = 64 << 20
 DOCUMENT_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0", b"{\\rtf", b"%PDF")
 SEPARATOR_LINE = re.compile(r"\Asep=.(?=[\r\n])")
 # A comma before a space or between digits belongs to a term, as in "Acme, Inc." and "4,750,000".
-ITEM_SEPARATOR = re.compile(r"[;|\t\r\n]|(?<!\d),(?! )|,(?![ \d])")
+ITEM_SEPARATOR = re.compile(r"[;|\t\r\n]|(?<!\d),(?! )|,(?![ \d])|\", +\"")
 MAXIMUM_FRAGMENT_LENGTH = 3
-DIGIT_GROUP = re.compile(r"\W*\d{1,3}\W*")
+GROUPED_NUMBER = re.compile(r"\d+(?:,\d+)+")
+QUOTED_TEXT = re.compile('"[^"]*"')
+# ASCII with a line break, as UTF-16LE decodes it. U+0A0D is unassigned, and no word mixes the other ranges.
+APPENDED_ASCII = re.compile("\u0a0d|[\u3030-\u7e7e][\u0a20-\u0a7e]")
 LEGAL_FORM_CELL = re.compile(rf"(?i)\s*(?:{LEGAL_FORMS})\.\s*|\s*(?:Inc|LL[CP]|Ltd)\s*")
 
 
@@ -51,7 +55,11 @@ def _decode_list(content: bytes) -> str:
     if b"\0" in content or content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) or b"\x1b" in content:
         if not (encoding := detect_encoding(content)[0].lower()).startswith(("utf-16", "utf-32")):
             raise ValueError("it has control characters; save it as UTF-8")
-        return content.decode(encoding)
+        if APPENDED_ASCII.search(text := content.decode(encoding)):
+            raise ValueError(f"it is {encoding}, but has appended lines in ASCII; save it as UTF-8")
+        # Without a line break, appended ASCII cannot be told from Chinese, so both readings are terms.
+        last_line = content.rpartition(b"\0")[2].decode("ascii", "surrogateescape")
+        return f"{text}\n{last_line}" if last_line.isprintable() and last_line.strip()[2:] else text
     try:
         text = content.decode("utf-8-sig")
     except UnicodeDecodeError:
@@ -67,6 +75,7 @@ def _list_term_decodings(term: str) -> list[str]:
     first, *others = list_decodings(term)
     return [
         first,
+        *repair_mojibake(term),
         *(item for item in others if item.strip().isalpha() or len(compute_key(item)) > MAXIMUM_FRAGMENT_LENGTH),
     ]
 
@@ -74,26 +83,46 @@ def _list_term_decodings(term: str) -> list[str]:
 def _split_terms(text: str, is_csv: bool) -> list[str]:
     """A cell or line can list several terms, so its items are terms too."""
     text = SEPARATOR_LINE.sub("", text)
-    cells = _split_cells(text) if is_csv else text.replace("\t", "\n").splitlines()
+    if not is_csv:
+        return _add_items(text.replace("\t", "\n").splitlines())
+    tables, terms = _parse_tables(text), []
+    for delimiter, rows in tables.items():
+        # In a list of one column, "Acme, Inc." need not be quoted, and "Inc." is not a term.
+        pairs = (pair for row in rows for pair in itertools.pairwise(["", *row]))
+        cells = [f"{previous} {cell}" if LEGAL_FORM_CELL.fullmatch(cell) else cell for previous, cell in pairs]
+        # If another delimiter fits too, the groups of "4,750,000" are no terms.
+        numbers = GROUPED_NUMBER.findall(text) if delimiter == "," and len(tables) > 1 else []
+        fragments = {
+            group for number in numbers for group in number.split(",") if len(group) <= MAXIMUM_FRAGMENT_LENGTH
+        }
+        terms += [term for term in _add_items(cells) if compute_key(term) not in fragments]
+    return terms
+
+
+def _add_items(cells: list[str]) -> list[str]:
     items = (item for cell in cells if ITEM_SEPARATOR.search(cell) for item in ITEM_SEPARATOR.split(cell))
-    return [*cells, *(item for item in items if not DIGIT_GROUP.fullmatch(item))]
+    return [*cells, *itertools.filterfalse(LEGAL_FORM_CELL.fullmatch, items)]
 
 
-def _split_cells(text: str) -> list[str]:
+def _parse_tables(text: str) -> dict[str, list[list[str]]]:
     """Uses each delimiter that the file permits, because a missing term is trained on and a further one is not."""
-    tables, errors = [], []
+    tables, errors = {}, {}
     for delimiter in ",;\t|":
         try:
-            reader = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, skipinitialspace=True, strict=True)
-            tables.append([row for row in reader if any(map(str.strip, row))])
+            tables[delimiter] = _parse_rows(text, delimiter=delimiter, strict=True)
         except csv.Error as error:
-            errors.append(error)
+            errors[delimiter] = error
     if not tables:
-        raise ValueError(f"it is not CSV with any delimiter ({errors[0]}); correct its quotation marks")
-    split_tables = [rows for rows in tables if any(row[1:] for row in rows)]
-    rectangular_tables = [rows for rows in split_tables if len(set(map(len, rows))) == 1]
-    tables = rectangular_tables or split_tables or tables[:1]
-    # In a list of one column, "Acme, Inc." need not be quoted, and "Inc." is not a term.
-    pairs = (pair for rows in tables for row in rows for pair in itertools.pairwise(["", *row]))
-    cells = [f"{previous} {cell}" if LEGAL_FORM_CELL.fullmatch(cell) else cell for previous, cell in pairs]
-    return [cell for cell in cells if not (tables[1:] and DIGIT_GROUP.fullmatch(cell))]
+        raise ValueError(f"it is not CSV with any delimiter ({errors[',']}); correct its quotation marks")
+    split_tables = {delimiter: rows for delimiter, rows in tables.items() if any(row[1:] for row in rows)}
+    if rectangular_tables := {key: rows for key, rows in split_tables.items() if len(set(map(len, rows))) == 1}:
+        return rectangular_tables
+    # A typed list has no quoting, but can have quotation marks.
+    for delimiter in filter(QUOTED_TEXT.sub("", text).__contains__, errors):
+        split_tables[delimiter] = _parse_rows(text, delimiter=delimiter, quoting=csv.QUOTE_NONE)
+    return split_tables or dict(itertools.islice(tables.items(), 1))
+
+
+def _parse_rows(text: str, **dialect: Any) -> list[list[str]]:
+    reader = csv.reader(io.StringIO(text, newline=""), skipinitialspace=True, **dialect)
+    return [row for row in reader if any(map(str.strip, row))]
