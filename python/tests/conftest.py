@@ -2,6 +2,7 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
+import huggingface_hub.utils
 import pytest
 import torch
 from consortium import REPOSITORY, Consortium
@@ -18,6 +19,13 @@ torch.set_num_threads(1)
 @pytest.fixture(autouse=True)
 def seed_torch() -> None:
     torch.manual_seed(0)
+
+
+@pytest.fixture(autouse=True)
+def reset_hub_sessions() -> None:
+    """Before version 1, huggingface_hub keeps the offline mode of the test that has created its session."""
+    if hasattr(huggingface_hub.utils, "reset_sessions"):
+        huggingface_hub.utils.reset_sessions()
 
 
 @pytest.fixture(scope="session")

@@ -21,6 +21,7 @@ from sparsemerge.training.examples import IGNORED_LABEL, ExampleEncoder
 from sparsemerge.training.language_model import ModelOptions
 from sparsemerge.training.passage_order import iterate_passage_keys
 from sparsemerge.training.private_corpus_training import PrivateCorpusTraining
+from sparsemerge.training.run_record import RunRecord
 from sparsemerge.training.settings import TrainerSettings
 
 
@@ -41,7 +42,7 @@ def corpus(tmp_path, base_directory):
 
 def run_adaptation(corpus):
     options = ModelOptions.from_arguments(create_parser().parse_args(["--data=data", "--precision=float32"]))
-    record = mock.Mock(step_count=1, training_seconds=0, version=1)
+    record = RunRecord("run", version=1, step_count=1)
     arguments = corpus.directory / "adapter", record, corpus, corpus.directory / "adapted", options
     return contract_adaptation.adapt_to_corpus(*arguments, batch_size=1, evaluation_token_count=256, trains_alone=False)
 
@@ -80,6 +81,8 @@ def test_trainer_selects_private_held_out_passages(
 ):
     member = mock.Mock(directory=corpus.directory)
     member.get_run().privacy = run_privacy
+    member.get_run().specification_path = corpus.directory / "specification.json"
+    member.get_run().specification_path.write_text("{}")
     member.get_status.return_value = {"privacy": ledger_status}
     member.get_trainer_settings.return_value = TrainerSettings()
     member.get_run().contract_count = 0
