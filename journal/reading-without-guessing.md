@@ -22,12 +22,14 @@ The round trips found these mistakes in the first version:
 A quoted cell of several lines can be valid without quoting too. A name in a ZIP file, a raw email header or a short table does not show its code page.
 No choice is safe there, and refusing would lose ordinary files. So the text comes from the likeliest reading, and exclusions match all of them. Bytes of an unknown encoding
 travel as surrogate escapes, and `list_spellings` decodes them in 37 code pages. A false match needs a pattern that equals another client's name in a wrong code page.
+Preferring the unquoted reading for tabs was a wrong guess: it split contracts with numbered clauses. Standard quoting now has precedence with every delimiter,
+so an unquoted file with one unclosed quotation mark at the start of a cell is read only up to it, and reported.
 A `--redact` list takes the union too, without short decodings that have symbols, since their remaining letters can be an ordinary word.
 
 ## Values are normalized in one module
 
 `spellings.py` serves paths, cells, nested values and headers. It errs toward withholding: `matter=7.10` also withholds matter 7.1, because a float cannot tell them apart.
-Commas do not split a cell unless it has an address, or `client=Acme` would match "Acme, Inc.".
+Commas first did not split a cell, so that `client=Acme` would not match "Acme, Inc.". That leaked "Bolt, Acme", and now both match.
 
 ## Cost
 
@@ -39,5 +41,7 @@ CPU seconds for 50,000 records of 1 kB, in two alternating runs. A text table is
 | Reading JSON Lines | 2.0–2.3 | 2.9–3.0 |
 | Reading Parquet | 2.1–2.8 | 3.5 |
 | Matching three patterns, now with a cache of short values | 3.4–4.8 | 2.1–2.4 |
+
+Splitting at commas raised the matching of 10,000 rows with a note of 20 words from 1.35–1.44 to 1.86–1.98 s, in three alternating runs. A list of 768 floats fell from 35–38 to 2.6–2.7 ms.
 
 `--pseudonymize amounts` went from 0.95 to 0.90 MB/s on CUAD, and ran at 0.30 MB/s before its expression tested first whether a word can begin a match.

@@ -207,6 +207,13 @@ def test_rows_never_get_the_approval_key_of_a_later_content(monkeypatch):
     assert problem.is_temporary and "changed" in problem.detail
 
 
+@pytest.mark.xfail(strict=True, reason="only the first line of an ambiguous row excludes its contract")
+def test_matching_line_of_an_ambiguous_row_excludes_its_contract():
+    rows = '18\tBolt\tpublic\n19\tBolt\t"first\n17\tAcme\tcover"\n17\t\tsecret'
+    (path := Path("data/a.tsv")).write_text(f"contract\tclient\ttext\n{rows}\n")
+    assert scan_texts("client=Acme", data=[path]) == {"public"}
+
+
 @pytest.mark.xfail(strict=True, reason="the reader does not pass the field to exclusions")
 @pytest.mark.parametrize(
     ("name", "content"),
