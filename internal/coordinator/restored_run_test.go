@@ -74,12 +74,16 @@ func TestRevocationAfterTheResultDoesNotChangeTheRestoredResult(t *testing.T) {
 	}
 	require.NoError(t, member.ReportEvaluation(ctx, f.run, protocol.Evaluation{Version: 0, Loss: 3, BaseLoss: 3}))
 	require.NoError(t, member.ReportEvaluation(ctx, f.run, protocol.Evaluation{Version: 1, Loss: 9, BaseLoss: 3}))
+	require.Eventually(t, func() bool { // The leader records the result without any request for it.
+		status, err := operator.Client.GetStatus(ctx)
+		return err == nil && !status.Runs[0].IsResultUndecided
+	}, time.Minute, 20*time.Millisecond)
+	_, err := operator.CreateBackup(ctx, backupDirectory, 0)
+	require.NoError(t, err)
 	expected, err := operator.Client.WaitForResult(ctx, f.run)
 	require.NoError(t, err)
 	require.Zero(t, expected.Version)
 	require.False(t, expected.IsUndecided)
-	_, err = operator.CreateBackup(ctx, backupDirectory, 0)
-	require.NoError(t, err)
 	_, err = operator.ChangeMember(ctx, protocol.MemberChange{Name: "firm 0", Action: protocol.ActionRevoke})
 	require.NoError(t, err)
 	f.eraseCoordinators()

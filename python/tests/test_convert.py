@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from unittest import mock
 
 import peft
 import pytest
@@ -148,6 +149,8 @@ def test_merged_model_has_the_other_files_of_its_base_model(convert_adapter, mon
         (repository / "refs" / "main").write_text("a" * 40)
         monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(tmp_path / "hub"))
         monkeypatch.setattr("huggingface_hub.constants.HF_HUB_OFFLINE", True)
+        # It raises if its cached listing has a file that was never downloaded.
+        monkeypatch.setattr("huggingface_hub.snapshot_download", mock.Mock(side_effect=FileNotFoundError))
         monkeypatch.setattr("transformers.utils.hub.TRANSFORMERS_CACHE", str(tmp_path / "hub"), raising=False)
 
     convert_adapter("exported", "merged", f"--dtype={dtype}", *["--base-model=firm/base"] * is_cached)

@@ -91,6 +91,10 @@ def test_different_values_score_zero(pair):
     assert score_extraction(first, second) == score_extraction(second, first) == 0
 
 
+def test_unit_counts_although_its_number_also_occurs_without_one():
+    assert score_extraction("€30 after 30 days", "$30 after 30 days") == pytest.approx(0.75)
+
+
 @pytest.mark.parametrize(
     "pair",
     [
@@ -100,6 +104,8 @@ def test_different_values_score_zero(pair):
         "1'000|1000",
         "1,00,000|100000",
         "1.50%|1.5 %",
+        "$12.50|12.50",
+        "2.50|2.5%",
         ".5|0.5",
         "100 €|€100",
         "-$5|$-5",

@@ -1,6 +1,5 @@
 """Copies the files of a base model that servers and converters read besides its weights."""
 
-import contextlib
 import functools
 import shutil
 from pathlib import Path
@@ -40,15 +39,17 @@ def copy_base_files(paths: dict[str, Path], output_directory: Path) -> None:
         shutil.copyfile(path, output_directory / name)
 
 
-def _download_files(base_model: str, revision: str | None, is_offline: bool = False) -> Path:
-    download = functools.partial(huggingface_hub.snapshot_download, revision=revision, local_files_only=is_offline)
+def _download_files(base_model: str, revision: str | None) -> Path:
+    download = functools.partial(huggingface_hub.snapshot_download, base_model, revision=revision)
     try:
-        download(base_model, allow_patterns=["config.json", *DIRECTORY_PATTERNS])  # Without a match, it warns.
-        return Path(download(base_model, ignore_patterns=[*REPLACED_PATTERNS, "*/*"]))
+        download(allow_patterns=["config.json", *DIRECTORY_PATTERNS])  # Without a match, it warns.
+        return Path(download(ignore_patterns=[*REPLACED_PATTERNS, "*/*"]))
     except DOWNLOAD_ERRORS as error:
-        if not is_offline:  # The library uses its cache after a refused connection, but not after a proxy's error.
-            with contextlib.suppress(SparsemergeError):
-                return _download_files(base_model, revision, is_offline=True)
+        # The library uses its cache neither after a proxy's error, nor if that lacks a file such as LICENSE.
+        if isinstance(
+            path := huggingface_hub.try_to_load_from_cache(base_model, "config.json", revision=revision), str
+        ):
+            return Path(path).parent
         raise SparsemergeError(
             f"cannot download the tokenizer and the other files of {base_model!r}: {error}\n"
             "Without access to huggingface.co, copy the model's directory here and pass it with --base-model"

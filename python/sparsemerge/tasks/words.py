@@ -21,7 +21,7 @@ WORD = regex.compile(
 # India groups by two digits, except for the last three.
 GROUPED_INTEGER = regex.compile(r"^[1-9]\d{0,2}(?:([,' ])\d{2,3})*?([,' ])\d{3}(?=(?:\.\d+)?$|(?<= \d{3}),\d+$)")
 # Three decimals can be a group of thousands.
-SHORT_DECIMAL = regex.compile(r"\d+\.\d\d?")
+SHORT_DECIMAL = regex.compile(r"-?\d+\.\d\d?")
 SEPARATOR_SPELLINGS = str.maketrans("\u2010\u2012\u2013\u2212\u2044\u2019", "----/'")
 # NFKC would join these characters to a preceding digit, and turn 1½ into 11/2.
 DIGIT_SUFFIX = regex.compile(r"(?<=\d)(?=\p{No})")
@@ -35,16 +35,26 @@ class Word(NamedTuple):
 
 
 def split_word_pair(actual: str, expected: str) -> tuple[list[str], list[str]]:
-    """Returns the words of both texts. A number's unit is compared unless either text has that number without one."""
+    """Returns the words of both texts. A number's units are compared if both texts have that number with one."""
     actual_words, expected_words = _split_words(actual), _split_words(expected)
     if expected and not expected_words:  # Such as a currency symbol or a check mark.
         return actual.split(), expected.split()
-    bare_texts = {word.text for word in actual_words + expected_words if not word.unit}
+    actual_amounts, expected_amounts = (
+        {_strip_zeros(word.text) for word in words if word.unit} for words in (actual_words, expected_words)
+    )
 
-    def format_words(words: list[Word]) -> list[str]:
-        return [word.text if word.text in bare_texts else word.text + word.unit for word in words]
+    def format_word(word: Word) -> str:
+        value = _strip_zeros(word.text)
+        if value in actual_amounts and value in expected_amounts:
+            return value + word.unit
+        # Without a unit, 1.10 can be the section after 1.9.
+        return value if value in actual_amounts or value in expected_amounts or "." not in value else word.text
 
-    return format_words(actual_words), format_words(expected_words)
+    return list(map(format_word, actual_words)), list(map(format_word, expected_words))
+
+
+def _strip_zeros(text: str) -> str:
+    return text.rstrip("0").rstrip(".") if SHORT_DECIMAL.fullmatch(text) else text
 
 
 def _split_words(text: str) -> list[Word]:
@@ -53,11 +63,8 @@ def _split_words(text: str) -> list[Word]:
 
 
 def _parse_number(match: regex.Match[str]) -> Word:
-    """Removes the separators of thousands, and zeros that do not change the value."""
+    """Removes the separators of thousands."""
     number, unit = match["number"], "".join(match.captures("unit"))
     number = GROUPED_INTEGER.sub(lambda integer: "".join(filter(str.isdecimal, integer[0])), number)
     number = f"0{number}" if number.startswith(".") else number
-    # Without a unit, 1.10 can be the section after 1.9.
-    if SHORT_DECIMAL.fullmatch(number) and (unit or number.endswith((".0", ".00"))):
-        number = number.rstrip("0").rstrip(".")
     return Word((match["sign"] or "") + number, unit)
