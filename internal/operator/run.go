@@ -201,7 +201,11 @@ func HasEnded(run protocol.RunStatus) bool {
 }
 
 func (o *Operator) selectSource(ctx context.Context, previous protocol.RunID, start StartChoice) (protocol.RunResult, error) {
-	run, err := o.WaitForRun(ctx, previous)
+	const publicationTimeout = 3 * time.Minute // It outlasts the loss of a server during the merge.
+	publicationContext, cancel := context.WithTimeoutCause(ctx, publicationTimeout,
+		fmt.Errorf("the last round was not published within %s, and `sparsemerge status` shows the cause: %w", publicationTimeout, context.DeadlineExceeded))
+	defer cancel()
+	run, err := o.WaitForRun(publicationContext, previous)
 	if err != nil {
 		return protocol.RunResult{}, err
 	}
