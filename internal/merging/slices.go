@@ -207,7 +207,11 @@ func readFromStores[T any](ctx context.Context, w *Worker, directory placement.D
 func fetchFromStores[T any](ctx context.Context, w *Worker, directory placement.Directory, payload placement.Payload, fetch func(context.Context, string) (T, error)) (T, error) {
 	sources := w.listSources(directory, payload)
 	// The other stores rarely have the payload, and asking each of them whenever its own are late would open a connection to each.
-	if count := len(payload.Stores); count > 0 && count < len(sources) {
+	// If directory, which may be outdated, has all of its own as unavailable, they are last, and the first sources are not named.
+	hasAvailableStore := slices.ContainsFunc(directory.Stores, func(store placement.Store) bool {
+		return !store.IsUnavailable && slices.Contains(payload.Stores, store.Name)
+	})
+	if count := len(payload.Stores); hasAvailableStore && count < len(sources) {
 		namedContext, cancel := context.WithTimeout(ctx, namedStoresTimeout)
 		defer cancel()
 		if result, err := wait.FetchHedged(namedContext, &w.Hedger, sources[:count], fetch); err == nil {

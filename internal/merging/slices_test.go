@@ -2,6 +2,7 @@ package merging
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -17,6 +18,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -77,6 +79,22 @@ func TestOneReadCombinesStoresThatEachLackAPayload(t *testing.T) {
 		require.EqualValues(t, index+1, sums[0])
 	}
 	require.LessOrEqual(t, requestCount.Load(), int64(4), "expected two passes over at most two stores")
+}
+
+// A leader that reached no store has marked them all unavailable, and is itself silent.
+func TestSilentCoordinatorDoesNotDelayAReadFromAStoreMarkedUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := placement.Directory{Stores: []placement.Store{{Name: "coordinator-1", Address: "silent"}, {Name: "aggregator-1", Address: "healthy", IsUnavailable: true}}}
+		reader, startTime := &Worker{ListCoordinators: func() []string { return nil }}, time.Now()
+		_, err := fetchFromStores(t.Context(), reader, directory, placement.Payload{Stores: []string{"aggregator-1"}}, func(ctx context.Context, address string) (string, error) {
+			if address == "silent" {
+				<-ctx.Done()
+			}
+			return address, ctx.Err()
+		})
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), time.Second)
+	})
 }
 
 // storeLargeUpdate returns a store whose only payload has about 0.6 MB, and a request for all of that.
