@@ -267,6 +267,9 @@ func newRunUpdateCommand() *cobra.Command {
 func newRunControlCommand(action protocol.RunAction, summary string) *cobra.Command {
 	command := &cobra.Command{Use: string(action), Short: summary, Args: cobra.NoArgs}
 	selector := addRunFlag(command)
+	if action == protocol.ActionDeleteWeights {
+		command.Flag("run").Usage = "whole `id` of the run"
+	}
 	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, _ []string) error {
 		run, err := cluster.ControlRun(ctx, *selector, action)
 		if err != nil {

@@ -276,6 +276,9 @@ func (o *Operator) ControlRun(ctx context.Context, selector string, action proto
 	if err != nil {
 		return run, err
 	}
+	if action == protocol.ActionDeleteWeights && selector != run.ID.String() { // A name or a prefix can match several runs.
+		return run, fmt.Errorf("--run is %q, expected the whole id of a replaced run from `sparsemerge run list`", selector)
+	}
 	if err := o.Client.ControlRun(ctx, run.ID, action); err != nil {
 		return run, err
 	}

@@ -23,7 +23,6 @@ func convertFormat6(state *format6.State) (*round.State, error) {
 	convertRoundTerms(state, converted)
 	convertActivity(state, converted)
 	for index, run := range converted.Runs {
-		run.IsUpgraded = true
 		convertSelection(converted, run, state.Runs[index].Evaluation.BestVersion)
 	}
 	return converted, nil

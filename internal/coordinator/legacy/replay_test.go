@@ -82,7 +82,6 @@ func TestEachLogOfFormat6ReplaysAndConverts(t *testing.T) {
 		require.Len(t, converted.Runs, len(earlier.Runs))
 		for index, run := range converted.Runs {
 			require.Equal(t, earlier.Runs[index].GetLastManifest(), run.GetLastManifest())
-			require.True(t, run.IsUpgraded)
 			if earlierRound := earlier.Runs[index].Round; earlierRound != nil {
 				require.Equal(t, earlierRound.ListUpdates(), run.Round.ListUpdates())
 			}

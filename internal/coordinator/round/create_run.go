@@ -66,7 +66,8 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 	return newEffect(func(log auditor) {
 		participants := copyAbsences(s.GetCurrentRun(c.Request.GetExperiment()))
 		if previous != nil {
-			s.replaceRun(previous, log)
+			previous.recordContributions(s.Members)
+			previous.archiveRun()
 		}
 		if !c.Request.IsExperiment {
 			s.Audit.Activity = Activity{}

@@ -8,12 +8,8 @@ import (
 	"sparsemerge/internal/format/protocol"
 )
 
-const (
-	// emptyRoundLimit bounds the empty rounds that the retention settings do not count, and so their entries in Retained.
-	emptyRoundLimit = 4096
-	// replacedRunLimit bounds the runs for which isDisposable holds.
-	replacedRunLimit = 4
-)
+// emptyRoundLimit bounds the empty rounds that the retention settings do not count, and so their entries in Retained.
+const emptyRoundLimit = 4096
 
 // Retained lists, by version, the blobs of a run that the retention settings still keep.
 type Retained struct {
@@ -98,24 +94,6 @@ func (r *Run) archiveRun() {
 	r.Retained.PruneVersions(r.GetVersion(), r.Evaluation.GetSelection().BestVersion, r.Evaluation.Result.Version)
 }
 
-// replaceRun archives run. If more than replacedRunLimit runs are then disposable, the one that was replaced first loses its weights.
-func (s *State) replaceRun(run *Run, log auditor) {
-	run.recordContributions(s.Members)
-	run.archiveRun()
-	run.ReplacementIndex = len(s.Runs)
-	disposable := slices.DeleteFunc(slices.Clone(s.Runs), func(other *Run) bool { return !other.isDisposable() })
-	if len(disposable) > replacedRunLimit {
-		slices.MinFunc(disposable, func(left, right *Run) int { return left.ReplacementIndex - right.ReplacementIndex }).deleteWeights(log)
-	}
-}
-
-// isDisposable holds for a replaced experiment with weights whose result and best version are both version 0. It excludes
-// those of an earlier release, which may have delivered another version.
-func (r *Run) isDisposable() bool {
-	return r.IsArchived && !r.IsUpgraded && r.Experiment != "" && len(r.Retained.Checkpoints) > 0 &&
-		r.GetResult().Version == 0 && r.Evaluation.GetSelection().BestVersion == 0
-}
-
 // decideWeightDeletion decides protocol.ActionDeleteWeights.
 func (r *Run) decideWeightDeletion() (decision, error) {
 	switch {
@@ -197,7 +175,7 @@ func (r *Run) PlanDownload(version uint32, from *uint32) (protocol.DownloadPlan,
 		}
 	}
 	if len(r.Retained.Checkpoints) == 0 {
-		return plan, protocol.NewRefusal(protocol.CodeGone, "run %q has no weights, because they were deleted after its replacement; use an export or a backup", r.Name)
+		return plan, protocol.NewRefusal(protocol.CodeGone, "run %q has no weights, because the operator has deleted them; use an export or a backup", r.Name)
 	}
 	if !isUsable {
 		return plan, protocol.NewRefusal(protocol.CodeGone, "version %d is older than version_retention (%d rounds)", version, r.Settings.VersionRetention)

@@ -7,7 +7,6 @@ import (
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/comparison"
 )
 
 func TestEmptyRoundsDoNotGrowTheRetainedEntriesWithoutBound(t *testing.T) {
@@ -24,48 +23,17 @@ func TestEmptyRoundsDoNotGrowTheRetainedEntriesWithoutBound(t *testing.T) {
 	}
 }
 
-// createNextRun replaces the current run of experiment, if there is one, after recording resultVersion as its result.
-func createNextRun(t *testing.T, state *State, experiment string, resultVersion uint32) *Run {
-	t.Helper()
-	if previous := state.GetCurrentRun(experiment); previous != nil {
-		previous.Ending, previous.Evaluation.Result = protocol.RunFinished, &protocol.RunResult{Version: resultVersion}
-	}
-	number := byte(1 + len(state.Runs))
-	request := protocol.RunRequest{Run: protocol.RunID{number}, Name: experiment, IsExperiment: experiment != "", Checkpoint: digest.Digest{number}}
-	require.Nil(t, state.ApplyCommand(&Command{CreateRun: &CreateRun{Request: request, CheckpointSize: 1, CoordinateMap: digest.Digest{number, 1}}}).Refusal)
-	return state.GetCurrentRun(experiment)
-}
-
-func TestOnlyTheDisposableRunsThatWereReplacedLastKeepTheirWeights(t *testing.T) {
+func TestOnlyTheOperatorDeletesTheWeightsOfAReplacedRun(t *testing.T) {
 	state := NewState()
-	production, oldest, first := createNextRun(t, state, "", 0), createNextRun(t, state, "oldest", 0), createNextRun(t, state, "trial", 0)
-	createNextRun(t, state, "", 0)
-	for range 40 {
-		createNextRun(t, state, "trial", 0)
+	for number := byte(1); number <= 40; number++ {
+		experiment := []string{"", "trial"}[number%2]
+		if previous := state.GetCurrentRun(experiment); previous != nil {
+			previous.Ending, previous.Evaluation.Result = protocol.RunFinished, new(protocol.RunResult)
+		}
+		request := protocol.RunRequest{Run: protocol.RunID{number}, Name: experiment, IsExperiment: experiment != "", Checkpoint: digest.Digest{number}}
+		require.Nil(t, state.ApplyCommand(&Command{CreateRun: &CreateRun{Request: request, CheckpointSize: 1, CoordinateMap: digest.Digest{number, 1}}}).Refusal)
 	}
-	createNextRun(t, state, "oldest", 0)
-	for _, run := range []*Run{production, oldest} {
-		_, err := run.PlanDownload(0, nil)
-		require.NoError(t, err)
-	}
-	_, err := first.PlanDownload(0, nil)
-	require.ErrorContains(t, err, "has no weights")
-	require.Len(t, state.ListBlobs(), 2*(len(state.ListCurrentRuns())+1+replacedRunLimit))
-}
-
-func TestOnlyTheOperatorDeletesAResult(t *testing.T) {
-	state := NewState()
-	upgraded := createNextRun(t, state, "upgraded", 0)
-	upgraded.IsUpgraded = true
-	createNextRun(t, state, "upgraded", 0)
-	unconfirmed := createNextRun(t, state, "trial", 0)
-	unconfirmed.Evaluation.Selection = &comparison.Selection{BestVersion: 1}
-	kept := []*Run{upgraded, unconfirmed}
-	for range 3 * replacedRunLimit {
-		kept = append(kept, createNextRun(t, state, "", 0), createNextRun(t, state, "improved", 1))
-		createNextRun(t, state, "trial", 0)
-	}
-	for _, run := range kept {
+	for _, run := range state.Runs {
 		require.True(t, run.IsRetained(0), "run %s", run.ID)
 		for range 2 {
 			refusal := state.ApplyCommand(&Command{ControlRun: &ControlRun{Run: run.ID, Action: protocol.ActionDeleteWeights}}).Refusal
@@ -73,7 +41,7 @@ func TestOnlyTheOperatorDeletesAResult(t *testing.T) {
 			require.Equal(t, !run.IsArchived, run.IsRetained(0))
 		}
 	}
-	require.Len(t, state.ListBlobs(), 2*(len(state.ListCurrentRuns())+replacedRunLimit))
+	require.Len(t, state.ListBlobs(), 2*len(state.ListCurrentRuns()))
 }
 
 func TestLowerRetentionAppliesWithoutAPublication(t *testing.T) {

@@ -21,10 +21,6 @@ type Run struct {
 	Members MemberSet `json:"members,omitempty"`
 	// IsArchived is true once the run is replaced. It then keeps only its manifests, its result, and its last and best versions.
 	IsArchived bool `json:"is_archived,omitzero"`
-	// ReplacementIndex is the index in State.Runs of the run that has replaced this one, or 0 if an earlier release did that.
-	ReplacementIndex int `json:"replacement_index,omitzero"`
-	// IsUpgraded is true if an earlier release created the run.
-	IsUpgraded bool `json:"is_upgraded,omitzero"`
 	// CoordinateMap is the blob that the specification names, or zero.
 	CoordinateMap     digest.Digest `json:"coordinate_map,omitzero"`
 	CoordinateMapSize int64         `json:"coordinate_map_size,omitzero"`
