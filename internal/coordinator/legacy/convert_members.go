@@ -3,6 +3,7 @@ package legacy
 import (
 	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/learning/recipe"
 )
 
 // convertDeclines keeps the members that decline a run out of its members, as format 6 did. They would otherwise raise a
@@ -16,7 +17,7 @@ func convertDeclines(state *round.State) {
 	}
 }
 
-// convertRoundTerms gives each unpublished round the sets and the quorum share that format 6 derived at each use.
+// convertRoundTerms gives each unpublished round the sets, the quorum share and the estimate that format 6 derived at each use.
 func convertRoundTerms(previous *format6.State, state *round.State) {
 	for index, run := range state.Runs {
 		current := run.Round
@@ -24,6 +25,11 @@ func convertRoundTerms(previous *format6.State, state *round.State) {
 			continue
 		}
 		current.QuorumPercent = run.Settings.QuorumPercent
+		current.EstimatedMagnitude = recipe.EstimateInitialMagnitude(current.Descriptor.Plan)
+		for member, participant := range run.Participants { // Format 6 has no estimate of a report's own round.
+			participant.EstimatedMagnitude = current.EstimatedMagnitude
+			run.Participants[member] = participant
+		}
 		for _, member := range state.ListRunMembers(run) {
 			current.Members.AddMember(member)
 		}

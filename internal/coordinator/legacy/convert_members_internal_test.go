@@ -21,12 +21,14 @@ func TestAnOpenRoundOfFormat6KeepsItsTerms(t *testing.T) {
 	state.ApplyCommand(&format6.Command{CreateRun: &format6.CreateRun{Request: protocol.RunRequest{Settings: protocol.GetDefaultRunSettings()}}})
 	state.Runs[0].Participants[4] = format6.Participant{IsWithdrawn: true, IsDeclining: true, IsAway: true}
 	state.Runs[0].Round = &format6.Round{Roster: map[uint32]uint32{1: 50, 2: 500, 3: 500, 5: 500}, MinimumWeight: 500}
+	state.Runs[0].Round.Descriptor.Plan = protocol.Plan{Gain: 4, Anneal: 0.5, RoundChange: 0.25}
 
 	converted, err := convertFormat6(state)
 	require.NoError(t, err)
 	current := converted.Runs[0].Round
 	require.Equal(t, [][]uint32{{1, 2, 3, 4, 5}, {1, 2, 3, 5}, {1}}, [][]uint32{current.Members.ListMembers(), current.Present.ListMembers(), current.Limited.ListMembers()})
 	require.Equal(t, 60, current.QuorumPercent)
+	require.Equal(t, []float64{0.5, 0.5}, []float64{current.EstimatedMagnitude, converted.Runs[0].Participants[4].EstimatedMagnitude})
 }
 
 func TestAnUpgradeKeepsTheMemberCountWhoeverHasWithdrawn(t *testing.T) {
