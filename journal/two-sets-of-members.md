@@ -26,7 +26,7 @@ Except where a number is given, the options were compared by reasoning and in th
 | One median of all members | not built: with a small night shift, the day's old reports would set the step |
 | **The roster's median, within a factor of 2 of that of all members** | chosen. An old report is scaled as the recipe's estimate has changed, or it would hold the step up during the annealing |
 
-The correction after an empty round used to lower the bounds too. A minority can cause empty rounds, so it now lowers only the step.
+Members that never report [pinned both](bug-unreported-half-empties-rounds.md) at first. The correction after an empty round used to lower the bounds too. A minority can cause empty rounds, so it now lowers only the step.
 
 ## Screening
 
@@ -36,7 +36,8 @@ The correction after an empty round used to lower the bounds too. A minority can
 | Require that those without evidence against them are a majority | not built: a hostile shift could accuse the honest members one at a time |
 | **Keep the scores, and count opposition only if the opposed members are a majority of the run's** | chosen: it changes nothing while all members send |
 
-**The cost:** while the honest members that send are no majority, sign flippers are not limited. They cannot be told from the honest members of a hostile shift.
+**The cost:** while the honest members that send are no majority, sign flippers are not limited. They [cannot be told](bug-lone-flipper-unlimited-in-shift.md) from the honest members of a hostile shift.
+The first count of opposed members was [too strict](bug-flippers-unlimited-despite-honest-majority.md) and [too lax](bug-weak-agreement-lets-shift-limit-honest.md) where members agree weakly.
 
 ## Left as it was
 

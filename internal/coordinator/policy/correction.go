@@ -23,8 +23,10 @@ func listSenders(run *round.Run, members []uint32) []uint32 {
 
 // CountScreenedMembers counts the members without a weight limit, with which screening compares an update.
 func CountScreenedMembers(state *round.State, run *round.Run) screening.Population {
-	members := slices.DeleteFunc(state.ListRunMembers(run), run.Screening.State.IsWeightLimited)
-	return screening.Population{MemberCount: len(members), SenderCount: len(listSenders(run, members))}
+	members := state.ListRunMembers(run)
+	totalCount := len(members)
+	members = slices.DeleteFunc(members, run.Screening.State.IsWeightLimited)
+	return screening.Population{MemberCount: len(members), Senders: listSenders(run, members), LimitedCount: totalCount - len(members)}
 }
 
 // ListExpectedSenders returns the members of which minimumUpdates must keep their full weight. As in PlanCorrection, it

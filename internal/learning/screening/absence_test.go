@@ -3,6 +3,7 @@ package screening_test
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -14,9 +15,47 @@ func TestHostileMajorityOfAShiftGetsNoHonestMemberLimited(t *testing.T) {
 	for _, test := range []struct{ hostileCount, honestCount, awayCount int }{{7, 6, 7}, {5, 3, 3}, {12, 6, 12}, {50, 30, 45}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			t.Parallel()
-			shift := scenario{test.hostileCount + test.honestCount, test.hostileCount, 24, getFlippedValue, getHonestValue}
-			for member := range shift.runShift(t, 1, 1, test.awayCount) {
+			senders := scenario{test.hostileCount + test.honestCount, test.hostileCount, 24, getFlippedValue, getHonestValue}
+			for member := range senders.runShift(t, 1, 1, shift{silentCount: test.awayCount}) {
 				require.Less(t, int(member), test.hostileCount)
+			}
+		})
+	}
+}
+
+// scaleGradient returns a behavior whose common gradient changes in each round, so that no update repeats. Its factor changes after round 4.
+func scaleGradient(firstFactor, laterFactor float64) behavior {
+	random, gradient := rand.New(rand.NewPCG(1, 2)), make([]float64, parameterCount)
+	for index := range gradient {
+		gradient[index] = random.NormFloat64()
+	}
+	return func(c components) float64 {
+		factor := firstFactor
+		if c.round > 4 {
+			factor = laterFactor
+		}
+		return factor*gradient[(c.index+c.round*397)%parameterCount] + c.own
+	}
+}
+
+// The hostile members flip once honest ones have left. Some then leave the run, and the others remain a minority.
+func TestNoMinorityGetsAnHonestMemberLimitedWhoeverLeaves(t *testing.T) {
+	for seed := range uint64(32) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 3))
+			memberCount, honestFactor := 12+random.IntN(14), []float64{0.07, 0.1, 0.15, 1}[seed%4]
+			if seed < 2 { // The comparisons are then a sample of the senders.
+				memberCount = 130
+			}
+			hostileCount := (memberCount-1)/2 - random.IntN(2)
+			absences := shift{
+				awayCount: memberCount - hostileCount - minimumUpdates - random.IntN(memberCount/4), awayRound: 4 * random.IntN(2),
+				departedCount: random.IntN(3), departureRound: 7, hasRandomTies: true,
+			}
+			run := scenario{memberCount, hostileCount, 30, scaleGradient(honestFactor, -1), scaleGradient(honestFactor, honestFactor)}
+			for member := range run.runShift(t, seed, float32(random.IntN(2)), absences) {
+				require.Less(t, int(member), hostileCount, "%d members, factor %g, %+v", memberCount, honestFactor, absences)
 			}
 		})
 	}
@@ -24,6 +63,19 @@ func TestHostileMajorityOfAShiftGetsNoHonestMemberLimited(t *testing.T) {
 
 func TestFlippersAreLimitedWhileAThirdOfTheHonestMembersIsAway(t *testing.T) {
 	t.Parallel()
-	result := scenario{21, 3, 24, getFlippedValue, getHonestValue}.runShift(t, 1, 1, 9)
+	result := scenario{21, 3, 24, getFlippedValue, getHonestValue}.runShift(t, 1, 1, shift{silentCount: 9})
 	require.Equal(t, []uint32{0, 1, 2}, slices.Sorted(maps.Keys(result)))
+}
+
+// Of 20 members, 5 flip and 4 are away. Without the absent members in the population, 40 of these 50 flippers are limited.
+func TestFlippersAreLimitedByABareMajorityThatAgreesWeakly(t *testing.T) {
+	t.Parallel()
+	run, limitedCount := scenario{16, 5, 30, scaleGradient(-0.22, -0.22), scaleGradient(0.22, 0.22)}, 0
+	for seed := range uint64(10) {
+		for member := range run.runShift(t, seed+1, 0, shift{silentCount: 4, hasRandomTies: true}) {
+			require.Less(t, int(member), run.cohortSize, "seed %d", seed+1)
+			limitedCount++
+		}
+	}
+	require.GreaterOrEqual(t, limitedCount, 30)
 }

@@ -15,6 +15,8 @@ const (
 	evidenceLimit, maximumEvidence = 6, 12
 	// An agreement is noisy, so a limit that it starts begins at initialEvidence, and one that it ends leaves finalEvidence.
 	initialEvidence, finalEvidence = 9, 3
+	// An unconfirmed opposition raises a sum up to maximumUnconfirmedEvidence. The first updates show the most, but meet too few peers.
+	maximumUnconfirmedEvidence = 4
 	// leastDivisor divides the weight up to initialEvidence. Such updates still have enough entries to show an agreement.
 	leastDivisor = 10
 	// An agreement counts above agreementAllowance.
@@ -101,6 +103,9 @@ func addEvidence(sum float64, score Score) float64 {
 	}
 	opposition, repetition := computeEvidence(score)
 	next := addClamped(max(opposition, repetition))
+	if score.IsOppositionUnconfirmed && opposition > 0 {
+		return max(addClamped(max(0, repetition)), min(next, maximumUnconfirmedEvidence))
+	}
 	if next > evidenceLimit && opposition > 0 {
 		return initialEvidence
 	}
@@ -119,9 +124,6 @@ func computeEvidence(score Score) (opposition, repetition float64) {
 	// Opposition counts only while the median member agrees, because honest members oppose each other once the model has
 	// learned what they have in common.
 	opposition = min((opposition-allowance)/oppositionRange, score.MedianAgreement-agreementAllowance)
-	if score.IsOppositionUnconfirmed {
-		opposition = min(opposition, 0)
-	}
 	return opposition, (score.Repetition - repetitionAllowance) / repetitionRange
 }
 

@@ -59,6 +59,15 @@ func TestConstantScoreTakesEffectOnlyAboveTheAllowances(t *testing.T) {
 	}
 }
 
+func TestOnlyAConfirmedOppositionStartsALimit(t *testing.T) {
+	unconfirmed := opposing
+	unconfirmed.IsOppositionUnconfirmed = true
+	require.True(t, memberRecord{}.addUpdates(1, unconfirmed).addUpdates(1, opposing).IsWeightLimited(0))
+	require.False(t, memberRecord{}.addUpdates(1000, unconfirmed).addUpdates(3, opposing).IsWeightLimited(0))
+	unconfirmed.Repetition = 1
+	require.True(t, memberRecord{}.addUpdates(2, unconfirmed).IsWeightLimited(0), "a repetition needs no confirmation")
+}
+
 func TestTheWeightOfALimitedMemberFollowsItsEvidence(t *testing.T) {
 	record := memberRecord{savedCount: 100}.addUpdates(7, opposing)
 	require.EqualValues(t, 100, record.ComputeWeightLimit(0, 1000))

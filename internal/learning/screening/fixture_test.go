@@ -64,11 +64,21 @@ func (s scenario) checkSeeds(t *testing.T, name string, checkOutcome func(t *tes
 // runRounds builds the updates as agents do, with error feedback and decay. A round saves the 60% of its roster that have waited
 // longest, among equals the cohort, and further members until minimumUpdates have no weight limit.
 func (s scenario) runRounds(t *testing.T, seed uint64, decay float32) outcome {
-	return s.runShift(t, seed, decay, 0)
+	return s.runShift(t, seed, decay, shift{})
 }
 
-// runShift is runRounds in a run with awayCount further members, which send nothing.
-func (s scenario) runShift(t *testing.T, seed uint64, decay float32, awayCount int) outcome {
+// shift describes the members that do not send in every round.
+type shift struct {
+	// silentCount further members never send.
+	silentCount int
+	// The last awayCount members send nothing after awayRound. The first departedCount leave the run after departureRound.
+	awayCount, awayRound, departedCount, departureRound int
+	// hasRandomTies orders members that have waited equally long at random, as the coordinator does.
+	hasRandomTies bool
+}
+
+// runShift is runRounds with absences.
+func (s scenario) runShift(t *testing.T, seed uint64, decay float32, absences shift) outcome {
 	p, err := codec.NewPartitioning(parameterCount)
 	require.NoError(t, err)
 	random := rand.New(rand.NewPCG(seed, 2))
@@ -81,7 +91,15 @@ func (s scenario) runShift(t *testing.T, seed uint64, decay float32, awayCount i
 	result := outcome{}
 	for round := 1; round <= s.roundCount; round++ {
 		var roster []uint32
+		awayCount := absences.silentCount
 		for member := range uint32(s.memberCount) {
+			if int(member) < absences.departedCount && round > absences.departureRound {
+				continue
+			}
+			if int(member) >= s.memberCount-absences.awayCount && round > absences.awayRound {
+				awayCount++
+				continue
+			}
 			roster = append(roster, member)
 			getValue := s.otherBehavior
 			if int(member) < s.cohortSize {
@@ -91,6 +109,9 @@ func (s scenario) runShift(t *testing.T, seed uint64, decay float32, awayCount i
 				values.own, values.round, values.member = random.NormFloat64(), round, int(member)
 				residuals[member][index] += float32(getValue(values))
 			}
+		}
+		if absences.hasRandomTies {
+			random.Shuffle(len(roster), func(i, j int) { roster[i], roster[j] = roster[j], roster[i] })
 		}
 		slices.SortStableFunc(roster, func(a, b uint32) int { return lastSavedRounds[a] - lastSavedRounds[b] })
 		quorum := roster[:(len(roster)*60+99)/100]
@@ -111,8 +132,9 @@ func (s scenario) runShift(t *testing.T, seed uint64, decay float32, awayCount i
 			}
 			updates = append(updates, testUpdate{screening.Update{Member: member, SavedCount: savedCounts[member]}, payload})
 		}
-		senderCount := len(slices.DeleteFunc(roster, state.IsWeightLimited))
-		scores, err := scoreRound(scorer, p, state, updates, screening.Population{MemberCount: senderCount + awayCount, SenderCount: senderCount})
+		senders := slices.DeleteFunc(slices.Clone(roster), state.IsWeightLimited)
+		population := screening.Population{MemberCount: len(senders) + awayCount, Senders: senders, LimitedCount: len(roster) - len(senders)}
+		scores, err := scoreRound(scorer, p, state, updates, population)
 		require.NoError(t, err)
 		state = screening.AccumulateEvidence(state, scores)
 		for member := range state.EvidenceSums {
@@ -130,7 +152,11 @@ type testUpdate struct {
 }
 
 func newFullPopulation(memberCount int) screening.Population {
-	return screening.Population{MemberCount: memberCount, SenderCount: memberCount}
+	population := screening.Population{MemberCount: memberCount}
+	for member := range uint32(memberCount) {
+		population.Senders = append(population.Senders, member)
+	}
+	return population
 }
 
 // scoreRound measures the updates in this goroutine.

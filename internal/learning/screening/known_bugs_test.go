@@ -1,6 +1,7 @@
 package screening_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -17,6 +18,28 @@ func TestHonestMemberThatOpposesTheOthersFromTheStartIsNotLimited(t *testing.T) 
 	var err error
 	if rounds := (scenario{5, 1, 20, getCohortDescent, getOtherDescent}).runRounds(t, 1, 1)[0]; len(rounds) > 0 {
 		err = fmt.Errorf("honest member 0 was limited in rounds %v", rounds)
+	}
+	knownbug.ExpectFailure(t, honestLimitIssue, err)
+}
+
+// With the gradient negated, member 0 is honest and the other nine senders are a hostile minority. See journal/bug-lone-flipper-unlimited-in-shift.md.
+func TestALoneFlipperIsLimitedWhileHalfOfTheMembersAreAway(t *testing.T) {
+	t.Parallel()
+	var err error
+	if (scenario{20, 1, 30, scaleGradient(1, -1), scaleGradient(1, 1)}).runShift(t, 1, 1, shift{awayCount: 10, awayRound: 4})[0] == nil {
+		err = errors.New("sign flipper 0 was never limited")
+	}
+	knownbug.ExpectFailure(t, "Sign flippers are not limited while half of the members send nothing", err)
+}
+
+// All members send. The first round has the nine flippers and three honest members.
+func TestAMinorityThatIsMostOfARoundGetsNoHonestMemberLimited(t *testing.T) {
+	t.Parallel()
+	var err error
+	for member := range (scenario{20, 9, 24, scaleGradient(-0.3, -0.3), scaleGradient(0.3, 0.3)}).runRounds(t, 1, 1) {
+		if member >= 9 {
+			err = fmt.Errorf("honest member %d was limited", member)
+		}
 	}
 	knownbug.ExpectFailure(t, honestLimitIssue, err)
 }

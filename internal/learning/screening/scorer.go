@@ -44,9 +44,12 @@ type Update struct {
 	SavedCount int
 }
 
-// Population counts the run's members without a weight limit, and those of them that send updates.
+// Population counts the run's members without a weight limit, and lists those of them that send updates.
 type Population struct {
-	MemberCount, SenderCount int
+	MemberCount int
+	Senders     []uint32
+	// LimitedCount counts the run's other members.
+	LimitedCount int
 }
 
 // Report has the results of SelectReferences, and of References.MeasureUpdate for some updates.
@@ -75,7 +78,7 @@ type Score struct {
 	// Repetition is the cosine with the member's previous update in the same partitions, minus that of the median member
 	// if that is positive. It is 0 without a previous update.
 	Repetition float64
-	// IsOppositionUnconfirmed is true if members send nothing, and those that the update opposes are no majority of the run's.
+	// IsOppositionUnconfirmed is true if members send nothing, and those that the update opposes can be a minority of the run.
 	IsOppositionUnconfirmed bool
 }
 
@@ -101,8 +104,8 @@ type memberHistory struct {
 	// zScores is keyed by the other member, and sketches by partition.
 	zScores  map[uint32]float64
 	sketches map[int]*SignSketch
-	// oppositions has the latest comparison with each of the last referenceLimit peers, oldest first.
-	oppositions []peerOpposition
+	// comparisons has the latest one with each of the last referenceLimit peers, oldest first.
+	comparisons []peerComparison
 	// medianZScore has the standard error samplingError if all signs are random.
 	medianZScore, samplingError, meanZScore float64
 	// cosine is that of the last update that had a previous one in its partitions, or NaN. Without the earlier values,
@@ -110,9 +113,9 @@ type memberHistory struct {
 	cosine float64
 }
 
-type peerOpposition struct {
-	peer      uint32
-	isOpposed bool
+type peerComparison struct {
+	peer   uint32
+	zScore float64
 }
 
 // NewScorer returns a Scorer without history. Members must not be able to predict random.
@@ -128,25 +131,25 @@ func (s *Scorer) ScoreRound(state State, updates []Update, population Population
 	}
 	s.state = state
 	s.roundCount++
-	scores, err := s.compareUpdates(updates, min(minimumPeerCount, population.SenderCount-1), measure)
+	scores, err := s.compareUpdates(updates, min(minimumPeerCount, len(population.Senders)-1), measure)
 	if err != nil {
 		return nil, err
 	}
 	center := s.computeMemberMedian(func(history *memberHistory) float64 { return history.medianZScore })
 	deviation := deviationRatio * s.computeMemberMedian(func(history *memberHistory) float64 { return math.Abs(history.medianZScore - center) })
 	meanCenter := s.computeMemberMedian(func(history *memberHistory) float64 { return history.meanZScore })
-	medianCosine := s.computeMedianCosine(population)
+	medianCosine, agreeingSenders := s.computeMedianCosine(population), s.findAgreeingSenders(population)
 	for index := range scores {
 		score := &scores[index]
 		history := s.histories[score.Member]
 		unit, medianAgreement := deviation, min(center, meanCenter)
 		if score.SavedCount <= earlyUpdateCount {
-			unit *= 1 - deviationCorrection/float64(max(1, population.SenderCount))
+			unit *= 1 - deviationCorrection/float64(max(1, len(population.Senders)))
 			medianAgreement = center
 		}
 		unit = max(unit, history.samplingError)
 		score.Agreement, score.MedianAgreement = history.medianZScore/unit, medianAgreement/unit
-		score.IsOppositionUnconfirmed = population.SenderCount < population.MemberCount && !s.opposesMajority(history, population)
+		score.IsOppositionUnconfirmed = len(population.Senders) < population.MemberCount && !history.opposesMajority(agreeingSenders, population)
 		if score.Repetition -= max(0, medianCosine); math.IsNaN(score.Repetition) {
 			score.Repetition = 0
 		}
@@ -206,11 +209,11 @@ func (s *Scorer) compareWithPeers(member uint32, measurement *Measurement, refer
 	for index, peer := range references {
 		if peer != member {
 			history.zScores[peer] = measurement.ZScores[index]
-			history.oppositions = slices.DeleteFunc(history.oppositions, func(earlier peerOpposition) bool { return earlier.peer == peer })
-			history.oppositions = append(history.oppositions, peerOpposition{peer, measurement.ZScores[index] < 0})
+			history.comparisons = slices.DeleteFunc(history.comparisons, func(earlier peerComparison) bool { return earlier.peer == peer })
+			history.comparisons = append(history.comparisons, peerComparison{peer, measurement.ZScores[index]})
 		}
 	}
-	history.oppositions = slices.Delete(history.oppositions, 0, max(0, len(history.oppositions)-referenceLimit))
+	history.comparisons = slices.Delete(history.comparisons, 0, max(0, len(history.comparisons)-referenceLimit))
 	zScores := slices.Collect(maps.Values(history.zScores))
 	history.meanZScore = 0
 	for _, zScore := range zScores {
@@ -224,22 +227,10 @@ func (s *Scorer) compareWithPeers(member uint32, measurement *Measurement, refer
 	history.medianZScore, history.samplingError = statistics.ComputeMedian(zScores), medianErrorRatio/math.Sqrt(float64(peerCount))
 }
 
-// opposesMajority reports whether a member opposes most of the population. The senders can be a hostile minority's, so every
-// member without a comparison counts as agreeing. Beyond referenceLimit senders, the comparisons are a sample of them.
-func (s *Scorer) opposesMajority(history *memberHistory, population Population) bool {
-	opposedCount := 0
-	for _, comparison := range history.oppositions {
-		if comparison.isOpposed && !s.state.IsWeightLimited(comparison.peer) {
-			opposedCount++
-		}
-	}
-	return 2*opposedCount*max(referenceLimit, population.SenderCount-1) >= population.MemberCount*referenceLimit
-}
-
 // computeMedianCosine returns the median cosine of the population, in which those that send nothing have missingCosine.
 func (s *Scorer) computeMedianCosine(population Population) float64 {
 	cosines := s.listMemberValues(func(history *memberHistory) float64 { return history.cosine })
-	missingCount := len(cosines) * (population.MemberCount - population.SenderCount) / max(1, population.SenderCount)
+	missingCount := len(cosines) * (population.MemberCount - len(population.Senders)) / max(1, len(population.Senders))
 	senderMedian := statistics.ComputeMedian(cosines)
 	return max(senderMedian, statistics.ComputeMedian(append(cosines, slices.Repeat([]float64{missingCosine}, min(missingCount, len(cosines)+1))...)))
 }
