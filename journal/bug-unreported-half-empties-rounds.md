@@ -10,6 +10,7 @@ Smaller residuals left rounds empty, and larger ones were clipped. 0.6.0 followe
 **Cost.** Nine honest members that train alone from the start send the same as nine hostile ones, so no rule follows the former and not the latter. Such a minority now sets the bounds until an honest member is present or has reported.
 It supplies the whole mean in those rounds anyway, and `delta_bound` still applies. An offline member that returns can meet those bounds in one round.
 
-**Left.** While half have not reported, one report near the estimate, or a present member without one, still pins the step. Rounds that are empty for that reason are followed by a finer one.
+**Left.** While half have not reported, one report near the estimate, or a present member without one, still pins the step. Rounds that are empty for that reason are followed by a finer one (`TestOneLargeReportEmptiesNoRoundIfHalfNeverReport`, an expected failure).
+Applying that correction in every round would make the smallest member set the step of a run with four members.
 
 **Test.** `TestTheBoundsFollowThePresentMembersIfTheOthersNeverReport`. `TestNoMinoritySteersARunWhoeverIsAway` checks all other rounds.

@@ -1,6 +1,7 @@
 package policy_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 // attendance is what a member does for some rounds.
@@ -120,6 +122,24 @@ func TestTheBoundsFollowThePresentMembersIfTheOthersNeverReport(t *testing.T) {
 		require.InEpsilon(t, learning.EntryBoundRatio*float64(report.Magnitude), plan.EntryBound, 0.2, "seed %d", seed)
 		require.InEpsilon(t, learning.NormBoundRatio*float64(report.Norm), plan.NormBound, 0.2, "seed %d", seed)
 	}
+}
+
+// Eleven of 20 members never report, and one reports about the estimate. The other eight have far smaller residuals.
+func TestOneLargeReportEmptiesNoRoundIfHalfNeverReport(t *testing.T) {
+	s := newSimulatedRun(t, 1, 20)
+	s.openRound()
+	announceAbsence(s.state, 10)
+	for member := range uint32(8) {
+		s.deviations[member+1] = typicalDeviation / 500
+	}
+	s.deviations[9] = typicalDeviation
+	var err error
+	for index := range 6 {
+		if !s.runRound() && index >= 2 {
+			err = fmt.Errorf("round %d is empty", index+1)
+		}
+	}
+	knownbug.ExpectFailure(t, "Every second round can be empty", err)
 }
 
 func TestNoRequestOfAMemberInvalidatesAnOpening(t *testing.T) {
