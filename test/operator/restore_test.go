@@ -282,6 +282,42 @@ func (i *interruptingTransport) RoundTrip(request *http.Request) (*http.Response
 	return i.RoundTripper.RoundTrip(request)
 }
 
+// expiringTransport refuses each blob as no longer retained while the backup has requested at most limit states.
+type expiringTransport struct {
+	http.RoundTripper
+	stateCount atomic.Int32
+	limit      int32
+}
+
+func (e *expiringTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == protocol.RouteBackup.FormatPath() {
+		e.stateCount.Add(1)
+	} else if strings.Contains(request.URL.Path, "/blobs/") && e.stateCount.Load() <= e.limit {
+		return &http.Response{StatusCode: http.StatusGone, Body: io.NopCloser(strings.NewReader(`{"code": "gone"}`))}, nil
+	}
+	return e.RoundTripper.RoundTrip(request)
+}
+
+func TestBackupTakesUpToThreeStatesIfTheirBlobsExpire(t *testing.T) {
+	t.Parallel()
+	c, _ := startTraining(t, 0)
+	for _, limit := range []int32{2, 3} {
+		cluster, err := operator.OpenDirectory(c.cluster.Directory)
+		require.NoError(t, err)
+		transport := &expiringTransport{RoundTripper: cluster.CoordinatorHTTP.Transport, limit: limit}
+		cluster.CoordinatorHTTP.Transport = transport
+		summary, err := cluster.CreateBackup(t.Context(), c.getPath(fmt.Sprint("backup-", limit)), 0)
+		require.EqualValues(t, 3, transport.stateCount.Load())
+		if limit == 3 {
+			require.Equal(t, protocol.CodeGone, protocol.GetCode(err))
+		} else {
+			require.NoError(t, err)
+			require.Empty(t, summary.LostBlobs)
+			require.Positive(t, summary.ByteCount)
+		}
+	}
+}
+
 func TestBackupContinuesWhileItsAttemptsMakeProgress(t *testing.T) {
 	t.Parallel()
 	c, _ := startTraining(t, 0)

@@ -2,6 +2,7 @@ package stores
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 const storeCount = 4
@@ -188,5 +190,23 @@ func TestLeaderResignsOnlyIfAnotherCoordinatorReachesTheStoresThatItDoesNot(t *t
 		require.Zero(t, transferCount)
 		setDelays(time.Hour, storeCount)
 		require.Equal(t, 1, transferCount)
+	})
+}
+
+func TestLeaderResignsIfItReachesOnlyOneOfTheStoresThatAnotherCoordinatorReaches(t *testing.T) {
+	runLeader(t, func(l *testLeader) {
+		failure, listNodes := errors.New("the leader has kept its role for a minute"), l.config.ListNodes
+		l.config.TransferLeadership = func(context.Context) error { failure = nil; return nil }
+		l.config.ListNodes = func() (names, _ map[string]string) {
+			names, _ = listNodes()
+			names["coordinator-1"], names["coordinator-2"] = "coordinator-1", "coordinator-2"
+			return names, map[string]string{"coordinator-1": "", "coordinator-2": ""}
+		}
+		for index := 1; index < storeCount; index++ {
+			l.delays[fmt.Sprint("aggregator-", index)] = time.Hour
+		}
+		l.reports["coordinator-1"], l.reports["coordinator-2"] = placement.Report{ReachedStoreCount: 1}, placement.Report{ReachedStoreCount: storeCount}
+		l.runFor(time.Minute)
+		knownbug.ExpectFailure(t, "A leader that reaches only some of the stores keeps its role", failure)
 	})
 }

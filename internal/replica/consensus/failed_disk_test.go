@@ -1,12 +1,15 @@
 package consensus
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 // The command is on three of five disks. Two become undetectably old, and the third fills up before it stores the commit index.
@@ -165,4 +168,36 @@ func TestLargeSnapshotIsSentAgainOnlyAfterItsTransferTimeOrADisconnection(t *tes
 	leader.core.ReportDisconnect(receiver)
 	s.runFor(2 * snapshotTimeoutTicks * TickInterval)
 	require.Empty(t, leader.core.holding.transfers)
+}
+
+// The disks fill before the leader learns that they are low on space, so the entry with a blob reaches its log.
+func TestCommandWithoutBlobsCommitsAfterAnEntryThatNoMajorityCanStore(t *testing.T) {
+	checkCommit := func(hasPendingEntry bool) error {
+		s := newSimulator(1, 3)
+		leader, followers := s.startCluster(t)
+		s.lastRequestID++
+		command, failure := s.lastRequestID, errors.New("the command without blobs has no result")
+		for _, replica := range s.replicas { // The simulated state machine refers to one blob per command.
+			replica.disk.blobs[getCommandBlob(command)] = true
+			defer replica.PinBlobs(getCommandBlob(command))()
+		}
+		for _, follower := range followers {
+			follower.isDiskFull, follower.hasLogReserve = true, true
+		}
+		if hasPendingEntry {
+			s.submitCommand(leader, func(error) {})
+		}
+		s.runFor(time.Second)
+		s.retryRequest(scenarioTimeout, leader, func(origin *simulatedReplica, onResult func(error)) {
+			s.lastRequestID++
+			requestID := s.lastRequestID
+			origin.processEvent(func() {
+				origin.callbacks[requestID] = func(result Result) { failure = result.Err; onResult(result.Err) }
+				origin.core.ProposeRequest(&Proposal{RequestID: requestID, Command: encodeNumber(command)})
+			})
+		})
+		return failure
+	}
+	require.NoError(t, checkCommit(false))
+	knownbug.ExpectFailure(t, "Disks that fill during a publication block every command", checkCommit(true))
 }
