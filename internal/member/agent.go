@@ -107,10 +107,10 @@ func openAgent(options AgentOptions, stop context.CancelCauseFunc) (*agent, erro
 	}
 	a.marks = &markTracker{store: a.store}
 	a.restrictions = &restrictionRecorder{store: a.store, marks: a.marks, key: key}
-	return a, a.store.retireDeletedExperiments()
+	return a, a.store.retireExperiments(func(experiment string) bool { return isExperimentDeleted(directory, experiment) })
 }
 
-// startRun returns the agent of a run, and on the first call starts its activities, which last until ctx ends.
+// startRun returns the agent of a run, and on the first call starts its activities, which last until ctx ends or its directory is deleted.
 func (a *agent) startRun(ctx context.Context, experiment string) (*runAgent, error) {
 	a.runsMutex.Lock()
 	defer a.runsMutex.Unlock()
@@ -121,10 +121,31 @@ func (a *agent) startRun(ctx context.Context, experiment string) (*runAgent, err
 	if err != nil {
 		return nil, err
 	}
-	a.runs[experiment], run.handler = run, run.newHandler(ctx)
-	run.startActivities(ctx, &a.group)
-	a.group.Go(func() { (&ledgerTrimmer{&a.trimMutex, run.store, run.cluster}).enforceLedgerLimit(ctx) })
+	runContext, cancel := context.WithCancel(ctx)
+	var activities sync.WaitGroup
+	a.runs[experiment], run.handler = run, run.newHandler(runContext)
+	run.startActivities(runContext, &activities)
+	activities.Go(func() { (&ledgerTrimmer{&a.trimMutex, run.store, run.cluster}).enforceLedgerLimit(runContext) })
+	a.group.Go(func() {
+		isDeleted := waitForDeletion(ctx, a.store.directory, experiment)
+		cancel()
+		if activities.Wait(); isDeleted {
+			a.retireRun(experiment)
+		}
+	})
 	return run, nil
+}
+
+// retireRun forgets an experiment whose run directory was deleted, and whose activities have ended.
+func (a *agent) retireRun(experiment string) {
+	a.runsMutex.Lock()
+	defer a.runsMutex.Unlock()
+	a.store.transitionMutex.Lock()
+	defer a.store.transitionMutex.Unlock()
+	delete(a.runs, experiment)
+	if err := a.store.retireExperiments(func(name string) bool { return name == experiment }); err != nil {
+		a.logger.Warn("cannot forget a deleted experiment until the next start", "experiment", experiment, "error", err)
+	}
 }
 
 func (a *agent) listStartedRuns() []*runAgent {

@@ -1,13 +1,16 @@
 package member
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
+	"time"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/wait"
 )
 
 // A member directory takes part in the production run and in any experiments. An experiment has a name, under which runs
@@ -81,13 +84,27 @@ func (s *state) findExperiment(run protocol.RunID) string {
 	return ""
 }
 
-// retireDeletedExperiments forgets each experiment whose run directory is gone.
-func (s *stateStore) retireDeletedExperiments() error {
+func isExperimentDeleted(directory, experiment string) bool {
+	return protocol.GetCode(checkExperiment(directory, experiment)) != ""
+}
+
+// waitForDeletion returns true once the run directory of experiment is gone, and false if ctx ends first.
+func waitForDeletion(ctx context.Context, directory, experiment string) bool {
+	for wait.SleepForDuration(ctx, time.Second) {
+		if isExperimentDeleted(directory, experiment) {
+			return true
+		}
+	}
+	return false
+}
+
+// retireExperiments forgets each experiment for which isDeleted holds.
+func (s *stateStore) retireExperiments(isDeleted func(experiment string) bool) error {
 	next := *s.current.Load()
 	next.Experiments = maps.Clone(next.Experiments)
 	var records []LedgerRecord
 	for experiment, run := range next.Experiments {
-		if protocol.GetCode(checkExperiment(s.directory, experiment)) != "" {
+		if isDeleted(experiment) {
 			delete(next.Experiments, experiment)
 			records = append(records, LedgerRecord{Event: EventRetired, Run: run.ID})
 		}

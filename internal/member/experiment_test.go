@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -142,6 +143,23 @@ func TestEntryOfOneRunInThePrivacyLedgerAdmitsNoDeltaOfAnother(t *testing.T) {
 	production.writeDelta(task, 0)
 	require.ErrorContains(t, production.trainer.SubmitDelta(t.Context(), task, 1), "has no entry for the delta")
 	trial.trainTask(trialTask)
+}
+
+func TestRunningAgentLeavesAnExperimentWhoseDirectoryIsDeleted(t *testing.T) {
+	t.Parallel()
+	production, trial, _ := startTwoRuns(t)
+	trial.trainRounds(2)
+	runDirectory := filepath.Join(production.directory, "experiments", "trial")
+	require.NoError(t, os.Rename(runDirectory, filepath.Join(t.TempDir(), "deleted")))
+	require.Eventually(t, func() bool {
+		_, err := trial.trainer.GetStatus(t.Context())
+		return protocol.GetCode(err) == protocol.CodeMalformed
+	}, time.Minute, 50*time.Millisecond)
+	production.trainRounds(2)
+	require.True(t, slices.ContainsFunc(production.readLedger().Records, func(record member.LedgerRecord) bool {
+		return record.Event == member.EventRetired && record.Run == trial.cluster.run
+	}))
+	require.NoDirExists(t, runDirectory)
 }
 
 func TestFirstRunLimitsAnExperiment(t *testing.T) {

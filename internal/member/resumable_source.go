@@ -27,10 +27,11 @@ type DownloadProgress struct {
 
 // resumableDownloads stores the blobs that lead to one version in files, so that they outlast a restart of the agent.
 type resumableDownloads struct {
-	cluster   *client.Client
-	progress  *atomic.Pointer[DownloadProgress]
-	directory string
-	mutex     sync.Mutex // serializes the downloads, which append to the same files
+	cluster  *client.Client
+	progress *atomic.Pointer[DownloadProgress]
+	// directory is below runDirectory.
+	runDirectory, directory string
+	mutex                   sync.Mutex // serializes the downloads, which append to the same files
 }
 
 // runDownload calls download, and deletes the files once that succeeds. It first deletes those of any other version.
@@ -40,6 +41,9 @@ func (r *resumableDownloads) runDownload(run protocol.RunID, version uint32, dow
 	defer r.progress.Store(nil)
 	directory := filepath.Join(r.directory, fmt.Sprintf("%s-%d", run, version))
 	if !isFilePresent(directory) {
+		if _, err := os.Stat(r.runDirectory); err != nil { // The member has left the experiment.
+			return err
+		}
 		if err := cmp.Or(os.RemoveAll(r.directory), os.MkdirAll(directory, 0o700)); err != nil {
 			return err
 		}

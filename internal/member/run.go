@@ -109,6 +109,9 @@ func (a *runAgent) storeSpecification(ctx context.Context, run *runState) (proto
 	if err := specification.ValidateFields(); err != nil {
 		return specification, fmt.Errorf("this release cannot read the run: %w; upgrade sparsemerge", err)
 	}
+	if err := checkExperiment(a.store.directory, a.store.experiment); err != nil {
+		return specification, err
+	}
 	if err := durable.MakeDirectory(a.store.tensorDirectory); err != nil { // It may have been deleted to free a disk.
 		return specification, err
 	}

@@ -93,7 +93,8 @@ func (a *agent) newRunAgent(store *runStore, retries *retryLoops, cluster *clien
 	r.evaluations = &evaluationReporter{store: store, guard: guard, cluster: cluster}
 	r.results = &resultFetcher{store: store, evaluations: r.evaluations, startPoints: r.startPoints, cluster: cluster, getActivity: r.getActivity}
 	newDownloads := func(purpose string) *resumableDownloads {
-		return &resumableDownloads{cluster: cluster, progress: &r.downloads.progress, directory: filepath.Join(store.runDirectory, downloadsDirectoryName, purpose)}
+		directory := filepath.Join(store.runDirectory, downloadsDirectoryName, purpose)
+		return &resumableDownloads{cluster: cluster, progress: &r.downloads.progress, runDirectory: store.runDirectory, directory: directory}
 	}
 	r.downloads.resumable, r.results.resumable = newDownloads("version"), newDownloads("result")
 	return r
