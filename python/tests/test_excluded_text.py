@@ -93,6 +93,13 @@ def test_quotation_in_a_long_contract_is_left_out():
     assert scan_texts("Litigation") == PUBLIC
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unrelated contracts share passages of that length")
+def test_short_quotation_in_a_long_contract_is_left_out():
+    write_text("data/Litigation/a.txt", secret := generate_secret(0, 5000))
+    write_text("data/b.txt", f"{generate_text(0, 3000)} {' '.join(secret.split()[999:1099])} {generate_text(1, 3000)}")
+    assert scan_texts("Litigation") == PUBLIC
+
+
 @pytest.mark.parametrize(("contract_count", "own_word_count"), [(40, 30), (20, 2000)], ids=["form", "clause"])
 def test_common_text_excludes_only_the_copies_and_drafts(contract_count, own_word_count, capfd, caplog):
     texts = [f"{FORM} {generate_text(index, own_word_count)}" for index in range(contract_count)]

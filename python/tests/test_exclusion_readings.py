@@ -247,6 +247,13 @@ def test_excluded_text_is_found_inside_escaped_json(depth):
     assert scan_texts("Litigation") == PUBLIC
 
 
+def test_share_of_an_excluded_text_does_not_depend_on_its_escapes():
+    words = generate_secret(1, 500).split()
+    write_text("data/Litigation/a.txt", "\\n".join(" ".join(words[start : start + 8]) for start in range(0, 500, 8)))
+    write_text("data/b.txt", f"{generate_text(0, 900)} {' '.join(words[100:250])}")
+    assert scan_texts("Litigation") == PUBLIC
+
+
 def test_fingerprints_of_escaped_text_include_those_that_earlier_releases_stored():
     text, key = json.dumps(SECRET.replace("secret", "тайна")), bytes(32)
     stored, current = (compute_fingerprints({"text": item}, key) for item in (text.replace("\\", " "), text))

@@ -230,6 +230,30 @@ def test_appended_table_can_have_another_order_of_columns():
     check_round_trip("a.csv", "client,body\nBolt,Rent\nText,Client\nTerm,Acme\n", records)
 
 
+def test_appended_table_can_have_other_names():
+    items = read_items("a.csv", "id,client,text\n1,Bolt,Rent\nid,Client Name,content\n2,Acme,Term\n")
+    assert [item.text for item in items] == ["Rent", "Term"]
+    assert {("client", "Acme"), ("client name", "Acme")} <= set(items[1].fields)
+
+
+def test_heading_is_no_appended_header():
+    texts = ["Rent", "User Content", "Term"]
+    assert [item.text for item in read_items("a.csv", format_rows([["", "text"], *enumerate(texts)]))] == texts
+
+
+@pytest.mark.parametrize(
+    ("encoding", "prompt", "completions"),
+    [
+        ("gbk", "买方未在合同约定的期限内支付货款是否构成违约", ["违约", "不构成"]),
+        ("cp1252", "Who pays?", ["NESTLÉ\u2019S buyer", "La Société Générale, à échéance"]),
+    ],
+)
+def test_row_in_a_code_page_is_read_although_a_cell_is_valid_utf_8(encoding, prompt, completions):
+    content = format_rows([["prompt", "completion"], *([prompt, completion] for completion in completions * 20)])
+    contracts = [item for item in read_items("a.csv", content.encode(encoding)) if isinstance(item, Contract)]
+    assert [item.training_record["completion"] for item in contracts] == completions * 20
+
+
 def test_completion_keeps_its_leading_space():
     (contract,) = read_items("a.csv", format_rows([["prompt", "completion"], ["Rent?", " Monthly"]]))
     assert contract.training_record == {"prompt": "Rent?", "completion": " Monthly"}
@@ -302,6 +326,8 @@ def test_parquet_index_of_consecutive_numbers_is_a_field():
     pyarrow.parquet.write_table(table, output := io.BytesIO())
     fields = [item.fields for item in read_items("a.parquet", output.getvalue())]
     assert fields == [(("matter", number),) for number in range(1001, 1201, 2)]
+    pyarrow.parquet.write_table(table.slice(2), output := io.BytesIO())
+    assert {item.fields for item in read_items("a.parquet", output.getvalue())} == {()}
 
 
 def test_name_of_a_partition_is_not_trained_on():

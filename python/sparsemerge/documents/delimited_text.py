@@ -124,7 +124,7 @@ def read_delimited_rows(source: Source, open_text: TextOpener) -> Iterator[Row |
                     continued_cells = previous_cells
                 continue
             if _is_appended_header(row, names):
-                names, aliases = row, []
+                names, aliases = _align_names(header, row)
                 continue
             cells, line_cells = tuple(zip(names, row, strict=False)), list[Fields]()
             if is_ambiguous or header.delimiter != ",":
@@ -142,13 +142,26 @@ def read_delimited_rows(source: Source, open_text: TextOpener) -> Iterator[Row |
 
 
 def _is_appended_header(row: list[str], names: list[str]) -> bool:
-    """Reports whether `row` names a trained column and has most of `names`, in any order and letter case."""
+    """Reports whether `row` names a trained column and shares most names with `names`, in any order and letter case."""
     if max(map(len, row)) > max(MAXIMUM_NAME_LENGTH, *map(len, names)):
         return False
     if not create_renamer(row):
         return False
     keys, row_keys = (_list_keys(cells) for cells in (names, row))
-    return 2 * len(keys & row_keys) > len(keys)
+    return 2 * len(keys & row_keys) > max(len(keys), len(row_keys))
+
+
+def _align_names(header: _Header, row: list[str]) -> tuple[list[str], list[tuple[str, int]]]:
+    """Returns the names below the appended header `row`, and the further names of its columns with their indices.
+
+    Its text gets the name in `header`. Any new column may be one that `header` has under another name.
+    """
+    rename_first, rename = (create_renamer(cells) or str for cells in (header.cells, row))
+    first_names, keys = {rename_first(name): name for name in header.cells}, list(map(rename, row))
+    names = [first_names.get(key, name) if key == "text" else name for key, name in zip(keys, row, strict=True)]
+    missing_names = [name for key, name in first_names.items() if key not in keys and key not in TRAINED_FIELDS]
+    new_indices = [index for index, key in enumerate(keys) if key not in first_names and key not in TRAINED_FIELDS]
+    return names, list(itertools.product(missing_names, new_indices))
 
 
 def _list_keys(row: list[str]) -> set[str]:

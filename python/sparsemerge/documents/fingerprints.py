@@ -42,12 +42,16 @@ def compute_key_digest(key: bytes) -> str:
     return hashlib.sha256(key).hexdigest()
 
 
-def compute_fingerprints(record: dict[str, Any], key: bytes) -> Fingerprints:
-    """Ignores letter case, punctuation and spacing. The sample, and so each comparison, is independent of `key`."""
+def compute_fingerprints(record: dict[str, Any], key: bytes, is_excluded: bool = False) -> Fingerprints:
+    """Ignores letter case, punctuation and spacing. The sample, and so each comparison, is independent of `key`.
+
+    Escapes are decoded. Unless `is_excluded`, the sample also has their raw spelling, as in texts of 0.6.0.
+    """
     shingles = hash_shingles(text := _join_strings(record), numpy.uint64)
     minima = _winnow_shingles(shingles)
-    if "\\" in text:  # The sample has both spellings, because a stored one cannot be computed again without its text.
-        minima = numpy.append(minima, _winnow_shingles(hash_shingles(_decode_escapes(text), numpy.uint64)))
+    if "\\" in text:
+        decoded_minima = _winnow_shingles(hash_shingles(_decode_escapes(text), numpy.uint64))
+        minima = decoded_minima if is_excluded else numpy.append(minima, decoded_minima)
     sample = minima[numpy.sort(numpy.unique(minima, return_index=True)[1])].astype("<u8").tobytes()
     messages = [b"digest" + shingles.astype("<u8").tobytes(), *(sample[i : i + 8] for i in range(0, len(sample), 8))]
     keyed_hash, digests = hashlib.blake2b(key=key, digest_size=8), []

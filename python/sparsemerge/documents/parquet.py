@@ -38,7 +38,7 @@ def read_parquet_rows(source: Source) -> Iterator[Row]:
         table = pyarrow.parquet.ParquetFile(
             file, buffer_size=1 << 20, pre_buffer=False, coerce_int96_timestamp_unit="us"
         )
-        numbers, ranges = itertools.count(), _list_index_ranges(table.schema_arrow)
+        numbers, ranges = itertools.count(), _list_index_ranges(table.schema_arrow, table.metadata.num_rows)
         for batch in table.iter_batches(PARQUET_BATCH_ROWS, use_threads=False):
             for values in zip(*map(_convert_array, batch.columns), strict=True):
                 index = next(numbers)
@@ -46,10 +46,17 @@ def read_parquet_rows(source: Source) -> Iterator[Row]:
                 yield Row(index + 1, (*partitions, *indices, *zip(batch.schema.names, values, strict=True)), untrained)
 
 
-def _list_index_ranges(schema: Any) -> list[tuple[str, int, int]]:
-    """Returns the name, start and step of each named index of consecutive numbers. pandas stores no column for it."""
+def _list_index_ranges(schema: Any, row_count: int) -> list[tuple[str, int, int]]:
+    """Returns the name, start and step of each named index of consecutive numbers. pandas stores no column for it.
+
+    A filtered table keeps the metadata of an index that no longer fits its `row_count`.
+    """
     items = (item for item in (schema.pandas_metadata or {}).get("index_columns", []) if isinstance(item, dict))
-    return [(str(item["name"]), item["start"], item["step"]) for item in items if item.get("name") is not None]
+    return [
+        (str(item["name"]), item["start"], item["step"])
+        for item in items
+        if item.get("name") is not None and len(range(item["start"], item["stop"], item["step"])) == row_count
+    ]
 
 
 def _convert_array(array: Any) -> list[Any]:

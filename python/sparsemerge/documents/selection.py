@@ -261,7 +261,7 @@ class Selection:
     def _add_texts(self, item: Contract | Problem, location: str, exclusions: set[Exclusion]) -> list[ExcludedText]:
         """Returns those that are new. A record without text still excludes its "contract"."""
         if isinstance(item, Contract):
-            group, records = item.group, [compute_fingerprints(item.training_record, self.key)]
+            group, records = item.group, [compute_fingerprints(item.training_record, self.key, is_excluded=True)]
         elif groups := list_groups(item.fields):
             group, records = groups[-1], []
         else:

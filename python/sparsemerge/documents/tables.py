@@ -34,6 +34,8 @@ TABLE_SUFFIXES = (".json", ".csv", ".tsv", ".parquet")
 ENCODING_PREFIX_BYTES = 128 << 10
 # The encoding is detected from the bytes that are not ASCII, with 100 bytes of context on each side.
 LONG_ASCII_RUN = re.compile(rb"(?<![\0-\x7f])([\0-\x7f]{100})[\0-\x7f]+([\0-\x7f]{100})")
+# Phonetic, Syriac and similar letters, which É or ß followed by a quotation mark form in Windows-1252.
+ACCIDENTAL_UTF_8 = re.compile("[\u0240-\u02af\u0700-\u07ff]")
 JSON_BLOCK_LENGTH = 1 << 20
 ARRAY_SYNTAX = re.compile(r"[\s,\[\]\N{BYTE ORDER MARK}]*")
 # An array, or an object that continues on the next line.
@@ -98,7 +100,8 @@ def _add_raw_cells(row: Row, encoding: str) -> Row:
             name, value = (text.encode(encoding, "surrogateescape").decode("ascii", "surrogateescape") for text in cell)
             raw_cells += [(name, value)] if (name, value) != cell else []
     texts = flatten_fields(cell for cell in cells if cell[0] in TRAINED_FIELDS)
-    if any(repair_mojibake(text, encoding) for _, text in texts):
+    repaired_texts = repair_mojibake(" ".join(text for _, text in texts), encoding)
+    if any(not ACCIDENTAL_UTF_8.search(text) for text in repaired_texts):
         detail = f"its text is UTF-8, but other rows are {encoding}; save the whole file as UTF-8"
         return Row(row.number, detail, (*raw_cells, *cells))
     return row._replace(alternative_cells=(*raw_cells, *row.alternative_cells))
