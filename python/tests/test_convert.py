@@ -132,8 +132,9 @@ def test_only_the_owner_can_read_the_output(output):
 
 
 @pytest.mark.parametrize("dtype", ["float32", "bfloat16"])
-@pytest.mark.parametrize("is_cached", [False, True])
-def test_merged_model_has_the_other_files_of_its_base_model(convert_adapter, monkeypatch, tmp_path, dtype, is_cached):
+@pytest.mark.parametrize("cache", ["", "complete", "incomplete"])
+def test_merged_model_has_the_other_files_of_its_base_model(convert_adapter, monkeypatch, tmp_path, dtype, cache):
+    is_cached = bool(cache)
     save_adapter()
     names = ["tokenizer.model", "preprocessor_config.json", "LICENSE", "additional_chat_templates/tools.jinja"]
     stale_names = ["pytorch_model.bin", "pytorch_model.bin.index.json", "original/params.json", ".gitattributes"]
@@ -149,8 +150,8 @@ def test_merged_model_has_the_other_files_of_its_base_model(convert_adapter, mon
         (repository / "refs" / "main").write_text("a" * 40)
         monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(tmp_path / "hub"))
         monkeypatch.setattr("huggingface_hub.constants.HF_HUB_OFFLINE", True)
-        # It raises if its cached listing has a file that was never downloaded.
-        monkeypatch.setattr("huggingface_hub.snapshot_download", mock.Mock(side_effect=FileNotFoundError))
+        if cache == "incomplete":  # Its listing has a file that was never downloaded.
+            monkeypatch.setattr("huggingface_hub.snapshot_download", mock.Mock(side_effect=FileNotFoundError))
         monkeypatch.setattr("transformers.utils.hub.TRANSFORMERS_CACHE", str(tmp_path / "hub"), raising=False)
 
     convert_adapter("exported", "merged", f"--dtype={dtype}", *["--base-model=firm/base"] * is_cached)

@@ -64,10 +64,14 @@ def list_private_texts(corpus, are_distinct=False):
     return {frozenset(corpus.get_record(key)["text"] for key in keys) for keys in units}
 
 
-def test_every_passage_is_stored_with_bounded_memory(tmp_path, database_path, monkeypatch):
+@pytest.mark.parametrize("core_count", [1, 2])
+def test_every_passage_is_stored_with_bounded_memory(tmp_path, database_path, monkeypatch, core_count):
     monkeypatch.setattr("sparsemerge.documents.corpus_scan.PASSAGE_LENGTH", 40)
-    # With more cores, a slow conversion moves to other processes, whose buffer of results is larger than this table.
-    monkeypatch.setattr("sparsemerge.documents.parallel_reading.count_cores", lambda: 1)
+    # With two cores, the conversion moves to other processes. Their default buffer is larger than this table.
+    monkeypatch.setattr("sparsemerge.documents.parallel_reading.count_cores", lambda: core_count)
+    limits = {"MINIMUM_CONVERSION_SECONDS": 0, "MINIMUM_CONVERSION_SHARE": 0, "MAXIMUM_JOB_RECORD_COUNT": 1}
+    for name, value in (limits | {"FILES_PER_PROCESS": 1}).items():
+        monkeypatch.setattr(f"sparsemerge.documents.parallel_reading.{name}", value)
     write_records(tmp_path / "all.jsonl", range(100), "x" * 2000)
     scan_corpus(database_path)  # Loads the encoding detector's tables.
     texts = ("".join(f"{start + index:040}" for index in range(520)) for start in range(0, 260_000, 520))

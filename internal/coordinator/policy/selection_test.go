@@ -239,6 +239,9 @@ func TestVotersOfAnOpenExperimentAreTheMembersThatOptIn(t *testing.T) {
 			e := newEvaluatedRun(t, 5)
 			e.run.Experiment, e.run.Members = c.experiment, c.members
 			e.markAbsent(3, 4, 5)
+			for member := uint32(3); member <= 5; member++ { // As after an earlier experiment with this name.
+				e.state.ApplyCommand(&round.Command{Withdraw: &round.Withdraw{Member: member, IsDecline: true, IsAway: true}})
+			}
 			e.trainVersions(10, func(member, version uint32) float64 {
 				if member <= 2 || (member <= c.optedInCount && version == 3) {
 					return computeHealthyLoss(member, version)

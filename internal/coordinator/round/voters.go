@@ -13,7 +13,7 @@ func (r *Run) hasDeparted(member uint32) bool {
 // contact from member. Members opt in to an experiment, so such a member is no voter until it does.
 func (r *Run) hasIgnoredExperiment(member uint32) bool {
 	participant := r.Participants[member]
-	hasOptedIn := !participant.IsAbsent || participant.IsWithdrawn || participant.SavedCount > 0 || r.Evaluation.SampleCounts[member] > 0
+	hasOptedIn := !participant.IsAbsent || participant.SavedCount > 0 || r.Evaluation.SampleCounts[member] > 0
 	return r.Experiment != "" && r.Members == nil && r.TrainedRoundCount > 0 && !hasOptedIn
 }
 
