@@ -5,12 +5,11 @@ Smaller residuals left rounds empty, and larger ones were clipped. 0.6.0 followe
 
 **Cause.** Each missing report counted as the estimate, so half of the members fixed the median for as long as they did not report.
 
-**Fix.** Once every present member has reported, a missing report counts as the value nearest to the estimate within the range of all reports. One honest report keeps it between the estimate and the honest range.
+**Fix.** Once every present member has reported, a missing report counts as no more than the largest one.
 
-**Cost.** Nine honest members that train alone from the start send the same as nine hostile ones, so no rule follows the former and not the latter. Such a minority now sets the bounds until an honest member is present or has reported.
-It supplies the whole mean in those rounds anyway, and `delta_bound` still applies. An offline member that returns can meet those bounds in one round.
+**Wrong guess.** The first fix also followed larger reports, which [let a minority widen the bounds](bug-minority-alone-sets-step.md). Nine honest members that train alone from the start send the same as nine hostile ones, so their large updates stay clipped.
 
 **Left.** While half have not reported, one report near the estimate, or a present member without one, still pins the step. Rounds that are empty for that reason are followed by a finer one (`TestOneLargeReportEmptiesNoRoundIfHalfNeverReport`, an expected failure).
 Applying that correction in every round would make the smallest member set the step of a run with four members.
 
-**Test.** `TestTheBoundsFollowThePresentMembersIfTheOthersNeverReport`. `TestNoMinoritySteersARunWhoeverIsAway` checks all other rounds.
+**Test.** `TestTheBoundsFollowThePresentMembersOnlyDownwardsIfTheOthersNeverReport`.

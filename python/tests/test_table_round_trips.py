@@ -254,6 +254,14 @@ def test_row_in_a_code_page_is_read_although_a_cell_is_valid_utf_8(encoding, pro
     assert [item.training_record["completion"] for item in contracts] == completions * 20
 
 
+@pytest.mark.parametrize("completion", ["Jürgen Müller", "M\u0259mm\u0259dov", "\u0252 Müller"])
+@pytest.mark.parametrize("prompt", ["Who?", "Wer trägt es?"])
+def test_utf_8_cell_in_a_windows_1252_table_is_not_used(prompt, completion):
+    rows = [["prompt", "completion"], *[["Wer trägt die Gebühren für größere Schäden?", "Die Käuferin"]] * 40]
+    content = (format_rows(rows) + f"{prompt},").encode("cp1252") + completion.encode()
+    assert [isinstance(item, Contract) for item in read_items("a.csv", content)][-2:] == [True, False]
+
+
 def test_completion_keeps_its_leading_space():
     (contract,) = read_items("a.csv", format_rows([["prompt", "completion"], ["Rent?", " Monthly"]]))
     assert contract.training_record == {"prompt": "Rent?", "completion": " Monthly"}

@@ -78,14 +78,14 @@ func TestNoMinoritySteersARunWhoeverIsAway(t *testing.T) {
 				}
 				descriptor := s.run.Round.Descriptor
 				require.Equal(t, minimumUpdates, descriptor.MinimumUpdates, "seed %d", seed)
-				// Otherwise the run is that of TestTheBoundsFollowThePresentMembersIfTheOthersNeverReport.
+				// Otherwise the bounds may fall, as in TestTheBoundsFollowThePresentMembersOnlyDownwardsIfTheOthersNeverReport.
 				hasHonestMember := slices.ContainsFunc(honest, func(member uint32) bool {
 					return s.run.Round.Present.HasMember(member) || s.run.Participants[member].Statistics.Magnitude > 0
 				})
 				for name, ratio := range map[string]float64{"norm": descriptor.Plan.NormBound / first.NormBound, "entry": descriptor.Plan.EntryBound / first.EntryBound} {
-					require.True(t, !hasHonestMember || (ratio <= margin && ratio >= 1/margin/firstRoundMargin), "seed %d: the %s bound moved by a factor of %g", seed, name, ratio)
+					require.True(t, ratio <= margin && (!hasHonestMember || ratio >= 1/margin/firstRoundMargin), "seed %d: the %s bound moved by a factor of %g", seed, name, ratio)
 				}
-				require.True(t, !hasHonestMember || descriptor.Plan.Step/first.Step <= margin, "seed %d", seed)
+				require.LessOrEqual(t, descriptor.Plan.Step/first.Step, margin, "seed %d", seed)
 				if s.runRound() {
 					savedRoundCount++
 				}
@@ -99,7 +99,7 @@ func TestNoMinoritySteersARunWhoeverIsAway(t *testing.T) {
 }
 
 // The members that are not present have never reported, and the others' residuals are far from the recipe's estimate.
-func TestTheBoundsFollowThePresentMembersIfTheOthersNeverReport(t *testing.T) {
+func TestTheBoundsFollowThePresentMembersOnlyDownwardsIfTheOthersNeverReport(t *testing.T) {
 	for seed := range uint64(24) {
 		s := newSimulatedRun(t, seed, 12+4*int(seed))
 		learning := &s.run.Settings.Learning
@@ -119,6 +119,10 @@ func TestTheBoundsFollowThePresentMembersIfTheOthersNeverReport(t *testing.T) {
 			require.True(t, s.runRound() || index < 2, "seed %d: round %d is empty", seed, index+1)
 		}
 		plan, report := s.run.Round.Descriptor.Plan, s.run.Participants[1].Statistics
+		if factor > 1 { // A hostile minority could send the same reports.
+			require.Less(t, plan.EntryBound, learning.EntryBoundRatio*float64(report.Magnitude)/2, "seed %d", seed)
+			continue
+		}
 		require.InEpsilon(t, learning.EntryBoundRatio*float64(report.Magnitude), plan.EntryBound, 0.2, "seed %d", seed)
 		require.InEpsilon(t, learning.NormBoundRatio*float64(report.Norm), plan.NormBound, 0.2, "seed %d", seed)
 	}

@@ -163,8 +163,8 @@ func (i RoundInput) collectReports(estimate float64) (magnitudes, norms reportSe
 // of all the run's members, in which each missing report counts as estimate. Until most have reported, the true value may
 // be margin times estimate.
 //
-// Members that are not present may never report. So once the set is complete, a missing report counts as the value within
-// the range of all reports that is nearest to estimate. One honest report keeps that between estimate and the honest range.
+// Members that are not present may never report. So once the set is complete, a missing report counts as no more than
+// the largest report. It is never raised, because the present members may be a hostile minority.
 func (r reportSet) combineReports(estimate, margin float64) float64 {
 	if !r.isComplete && len(r.all) <= r.memberCount/minimumReportingDivisor {
 		return margin * estimate
@@ -174,7 +174,7 @@ func (r reportSet) combineReports(estimate, margin float64) float64 {
 	}
 	computeMemberMedian := func(missing float64) float64 {
 		if r.isComplete {
-			missing = clampValue(missing, slices.Min(r.all), slices.Max(r.all))
+			missing = min(missing, slices.Max(r.all))
 		}
 		return statistics.ComputeMedian(append(slices.Repeat([]float64{missing}, r.memberCount-len(r.all)), r.all...))
 	}

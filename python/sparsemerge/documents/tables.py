@@ -1,5 +1,6 @@
 """Streams the rows of JSON Lines, JSON, CSV and Parquet files."""
 
+import codecs
 import contextlib
 import functools
 import gzip
@@ -35,7 +36,7 @@ ENCODING_PREFIX_BYTES = 128 << 10
 # The encoding is detected from the bytes that are not ASCII, with 100 bytes of context on each side.
 LONG_ASCII_RUN = re.compile(rb"(?<![\0-\x7f])([\0-\x7f]{100})[\0-\x7f]+([\0-\x7f]{100})")
 # Phonetic, Syriac and similar letters, which É or ß followed by a quotation mark form in Windows-1252.
-ACCIDENTAL_UTF_8 = re.compile("[\u0240-\u02af\u0700-\u07ff]")
+ACCIDENTAL_UTF_8 = re.compile("[\u0240-\u0258\u025a-\u02af\u0700-\u07ff]")
 JSON_BLOCK_LENGTH = 1 << 20
 ARRAY_SYNTAX = re.compile(r"[\s,\[\]\N{BYTE ORDER MARK}]*")
 # An array, or an object that continues on the next line.
@@ -99,9 +100,11 @@ def _add_raw_cells(row: Row, encoding: str) -> Row:
         with contextlib.suppress(UnicodeEncodeError):  # It has a JSON escape.
             name, value = (text.encode(encoding, "surrogateescape").decode("ascii", "surrogateescape") for text in cell)
             raw_cells += [(name, value)] if (name, value) != cell else []
-    texts = flatten_fields(cell for cell in cells if cell[0] in TRAINED_FIELDS)
-    repaired_texts = repair_mojibake(" ".join(text for _, text in texts), encoding)
-    if any(not ACCIDENTAL_UTF_8.search(text) for text in repaired_texts):
+    texts = [text for _, text in flatten_fields(cell for cell in cells if cell[0] in TRAINED_FIELDS)]
+    if codecs.lookup(encoding).name != "cp1252":  # A short word of other scripts is often valid UTF-8 by itself.
+        texts = [" ".join(texts)]
+    repaired_texts = (item for text in texts for item in repair_mojibake(text, encoding))
+    if any(not ACCIDENTAL_UTF_8.sub("", text).isascii() for text in repaired_texts):
         detail = f"its text is UTF-8, but other rows are {encoding}; save the whole file as UTF-8"
         return Row(row.number, detail, (*raw_cells, *cells))
     return row._replace(alternative_cells=(*raw_cells, *row.alternative_cells))
