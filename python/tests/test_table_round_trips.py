@@ -307,7 +307,7 @@ def test_compressed_document_is_limited(monkeypatch):
     ("array", "expected"),
     [
         (pyarrow.array([1_700_000_000_123_456_700], pyarrow.timestamp("ns")), "2023-11-14 22:13:20.123456700"),
-        (pyarrow.array([0], pyarrow.timestamp("ms", "No/Such_Zone")), "1970-01-01 00:00:00"),
+        (pyarrow.array([0], pyarrow.timestamp("ms", "No/Such_Zone")), "1970-01-01 00:00:00Z"),
         (pyarrow.array([[1]], pyarrow.list_(pyarrow.time64("ns"))), ["00:00:00.000000001"]),
         (pyarrow.array([1], pyarrow.duration("ns")), "1 ns"),
         (pyarrow.array([10452.002], pyarrow.float32()), 10452.002),

@@ -79,10 +79,10 @@ def _convert_array(array: Any) -> list[Any]:
         return [value if value is None else f"{value} {kind.unit}" for value in array.cast("int64").to_pylist()]
     if types.is_temporal(kind):
         try:
-            texts = array.cast("string")
-        except pyarrow.ArrowInvalid:  # This machine lacks its time zone.
-            texts = array.cast(pyarrow.timestamp(kind.unit)).cast("string")
-        return [text and ZERO_FRACTION.sub("", text) for text in texts.to_pylist()]
+            texts, zone = array.cast("string"), ""
+        except pyarrow.ArrowInvalid:  # This machine lacks its time zone, so it becomes UTC.
+            texts, zone = array.cast(pyarrow.timestamp(kind.unit)).cast("string"), "Z"
+        return [text and ZERO_FRACTION.sub("", text) + zone for text in texts.to_pylist()]
     if types.is_float32(kind):  # As a double, 10452.002 would become 10452.001953125.
         return [value and float(str(numpy.float32(value))) for value in array.to_pylist()]
     if types.is_decimal(kind):
