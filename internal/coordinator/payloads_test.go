@@ -28,11 +28,20 @@ func TestBackupOutlastsTheRetentionOfItsPayloads(t *testing.T) {
 		require.NoError(t, err)
 		return manifest.Updates[0]
 	}
-	unleased := getUpdate(3).Update.String()
-	require.Eventually(t, func() bool {
-		paths, _ := filepath.Glob(filepath.Join(f.cluster.Directory, "*", "data", "payloads", "*", "*", unleased))
-		return len(paths) == 0
-	}, time.Minute, 100*time.Millisecond)
+	hasDeletedPayload := func(lastVersion uint32) bool {
+		for version := uint32(3); version < lastVersion; version++ {
+			if paths, _ := filepath.Glob(filepath.Join(f.cluster.Directory, "*", "data", "payloads", "*", "*", getUpdate(version).Update.String())); len(paths) == 0 {
+				return true
+			}
+		}
+		return false
+	}
+	// Each replica grants the lease by itself, and a late one also covers the rounds until then.
+	for version, deadline := uint32(4), time.Now().Add(time.Minute); !hasDeletedPayload(version); version++ {
+		require.True(t, time.Now().Before(deadline), "no payload without a lease was deleted")
+		time.Sleep(time.Second)
+		f.publishVersion(version + 1)
+	}
 
 	require.Contains(t, backup.Blobs, getUpdate(1).Update)
 	content, err := source.OpenBlob(f.getContext(), getUpdate(1).Update)
