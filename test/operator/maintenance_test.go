@@ -45,6 +45,8 @@ func TestRenewalReachesRunningNodes(t *testing.T) {
 	require.Contains(t, stdout, "sparsemerge cluster renew")
 
 	renewCertificates(365)
+	// The coordinators learn of an aggregator's new certificate from its next heartbeat.
+	c.waitUntil(func(t *assert.CollectT) { require.NotContains(t, listWarnings(c.getReport()), "certificate_expiring") })
 	c.runCommand("status", "--strict")
 	c.trainRound(firms...)
 }
