@@ -130,7 +130,7 @@ func readDatabase(directory string, read func(current *state, transaction *bbolt
 		}
 		run := &current.Run
 		if update := run.Update; update != nil && version == "1" {
-			update.Sequence, run.LastUpdateRound, run.IsDecayDue = run.AcceptedSequence, update.Round, update.IsSaved
+			update.Sequence, run.LastUpdateRound, run.IsDecayDue = run.AcceptedSequence, update.Round, true
 		}
 		return read(current, transaction)
 	})

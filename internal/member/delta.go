@@ -96,22 +96,8 @@ func (d *deltaReceiver) checkRepeatedDelta(run *runState, request DeltaRequest) 
 	return nil
 }
 
-// waitForOverdueDecay lets the upload in progress end first if the previous one's decay is still due. The residual decays only
-// with a delta and an empty outbox, and every delta of a member that uploads in each round could arrive during an upload.
-func (d *deltaReceiver) waitForOverdueDecay(ctx context.Context, request DeltaRequest) {
-	if view := d.store.view.Load(); view != nil && view.Round != nil {
-		ctx, cancel := context.WithTimeout(ctx, min(d.planner.GetLeadTime(view.View), protocol.ConvertSeconds(view.Round.RoundSeconds)))
-		defer cancel()
-		d.store.waitUntil(ctx, func() bool {
-			run := &d.store.getState().Run
-			return !run.IsDecayDue || run.GetOutbox() == nil || request.Sequence <= run.AcceptedSequence
-		})
-	}
-}
-
 // confirmDelta returns nil once the delta of request is in the residual, and a rollback of the state would be revealed.
 func (d *deltaReceiver) confirmDelta(ctx context.Context, request DeltaRequest) error {
-	d.waitForOverdueDecay(ctx, request)
 	err := d.acceptDelta(request)
 	for errors.Is(err, errMarkUnrecorded) {
 		if err = d.marks.waitForRecordedMark(ctx); err == nil {

@@ -355,16 +355,21 @@ func (m *testMember) checkConservation() {
 		version, snapshot = m.cluster.getVersion(), m.readLedger()
 		return !slices.ContainsFunc(snapshot.Outbox, func(value float32) bool { return value != 0 })
 	})
-	precedingRounds, hadOutbox, isSelected := map[uint32]uint32{}, map[uint32]bool{}, false
+	precedingRounds, outboxRounds, precedingSelections := map[uint32]uint32{}, map[uint32]uint32{}, map[uint32][]member.LedgerRecord{}
+	var selections []member.LedgerRecord
+	var outboxRound uint32
 	for _, record := range slices.DeleteFunc(snapshot.Records, func(record member.LedgerRecord) bool { return record.Run != m.cluster.run }) {
 		switch record.Event {
 		case member.EventAccepted:
-			precedingRounds[record.Round], hadOutbox[record.Round] = savedRound, isSelected
+			precedingRounds[record.Round], outboxRounds[record.Round] = savedRound, outboxRound
+			precedingSelections[record.Round], selections = selections, nil
 		case member.EventSaved:
 			savedRound = record.Round
 		default:
 		}
-		isSelected = record.Event == member.EventSelected
+		if outboxRound = 0; record.Event == member.EventSelected {
+			outboxRound, selections = record.Round, append(selections, record)
+		}
 	}
 	m.cluster.waitForVersion(savedRound)
 	expected, nextRound := history.NewLedger(m.cluster.parameterCount), slices.Min(append(deltaRounds, math.MaxUint32))
@@ -373,15 +378,23 @@ func (m *testMember) checkConservation() {
 			manifest := m.getManifest(nextRound)
 			if saved, isSaved := manifest.FindUpdate(m.id); isSaved {
 				_, entries := m.readUpdate(saved)
-				expected.SubtractUpdate(manifest.Plan, saved.Weight, entries)
+				expected.SubtractUpdate(nextRound, manifest.Plan, saved.Weight, entries)
 			}
 		}
 	}
+	selectUpdates := func(records []member.LedgerRecord) {
+		for _, record := range records {
+			subtractUpdatesThrough(record.Round - 1)
+			expected.SelectUpdate(record.Decay)
+		}
+	}
 	for _, round := range deltaRounds {
+		selectUpdates(precedingSelections[round])
 		subtractUpdatesThrough(max(round-1, precedingRounds[round]))
-		expected.HasOutbox = hadOutbox[round]
+		expected.OutboxRound = outboxRounds[round]
 		expected.AddDelta(m.getManifest(round).Plan, generateValues(m.cluster.parameterCount, m.deltaSeeds[round]))
 	}
+	selectUpdates(selections)
 	subtractUpdatesThrough(max(version, savedRound))
 	require.NoError(m.t, expected.CompareResidual(snapshot.Residual, nil))
 }

@@ -16,10 +16,11 @@ type LedgerEvent string
 // Ledger events.
 const (
 	// EventAccepted sets residual = Decay*residual + Gain*delta, and moves Update, if there is one, to the outbox.
+	// If the outbox is filled, the residual also loses (1-Decay) times what remains undecayed of that.
 	EventAccepted LedgerEvent = "accepted"
-	// EventSelected moves Update to the outbox without a delta.
+	// EventSelected multiplies the residual by Decay, unless that is 0, and moves Update to the outbox without a delta.
 	EventSelected LedgerEvent = "selected"
-	// EventSaved means that the cluster saved the outbox.
+	// EventSaved means that the cluster saved the outbox. The residual regains what it has lost for the outbox's decay.
 	EventSaved LedgerEvent = "saved"
 	// EventReturned moves the outbox back to the residual.
 	EventReturned LedgerEvent = "returned"
@@ -91,8 +92,10 @@ func ReadRunLedger(directory, experiment string) (ledger Ledger, err error) {
 			return err
 		}
 		entries, err := decodeStoredUpdate(run.Update, run.ParameterCount)
-		sparsify.SubtractEntries(ledger.Residual, 0, entries, run.Update.LevelValue)
-		if !run.Update.IsSaved {
+		if run.Update.IsSaved {
+			sparsify.SubtractEntries(ledger.Residual, 0, entries, run.GetStoredLevelValue())
+		} else {
+			sparsify.SubtractEntries(ledger.Residual, 0, entries, run.Update.LevelValue)
 			sparsify.SubtractEntries(ledger.Outbox, 0, entries, -run.Update.LevelValue)
 		}
 		return err

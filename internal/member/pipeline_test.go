@@ -75,18 +75,23 @@ func (m *testMember) checkInt8Conservation(roundCount uint32) (overlapCount int)
 		if record.Event == member.EventAccepted {
 			deltaCount++
 			_, delta := m.generateInt8Delta(deltaCount)
-			if expected.AddDelta(manifest.Plan, delta); expected.HasOutbox {
+			if expected.AddDelta(manifest.Plan, delta); expected.OutboxRound != 0 {
 				overlapCount++
 			}
 		}
 		if saved, isSaved := manifest.FindUpdate(m.id); isSaved && record.Event == member.EventSaved {
 			_, entries := m.readUpdate(saved)
-			expected.SubtractUpdate(manifest.Plan, saved.Weight, entries)
+			expected.SubtractUpdate(record.Round, manifest.Plan, saved.Weight, entries)
 			require.NotContains(m.t, savedRounds, record.Round)
 			savedRounds[record.Round] = true
 		}
+		if record.Event == member.EventSelected {
+			expected.SelectUpdate(manifest.Plan.Decay)
+		}
 		if !record.Update.IsZero() {
-			expected.HasOutbox = record.Event == member.EventAccepted || record.Event == member.EventSelected
+			if expected.OutboxRound = 0; record.Event == member.EventAccepted || record.Event == member.EventSelected {
+				expected.OutboxRound = record.Round
+			}
 		}
 	}
 	require.Equal(m.t, roundCount, deltaCount)
@@ -155,6 +160,8 @@ func TestAgentKilledWithAnUpdateInFlightAndANewDeltaConservesMass(t *testing.T) 
 		require.True(t, hasCrashed, step)
 	}
 	require.Len(t, steps, m.checkInt8Conservation(request.Round))
+	decays := slices.DeleteFunc(m.readLedger().Records, func(record member.LedgerRecord) bool { return record.Decay == 0 || record.Decay == 1 })
+	require.Len(t, decays, m.countEvents(member.EventSaved), "each saved update has one decay, although every delta arrives during an upload")
 }
 
 func TestLockstepStartFileEqualsThePipelinedStartPointAfterADelta(t *testing.T) {

@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -14,7 +15,7 @@ import (
 	"sparsemerge/internal/member/outbox"
 )
 
-// residualChange sets residual = Decay*(residual - update) + Gain*delta. Without a delta it only subtracts the update.
+// residualChange sets residual = Decay*(residual - update) + Gain*delta. Without a delta, a Decay of 0 means 1.
 // Its encoding is the little-endian changeHeader, the update, and the int8 delta as a DEFLATE stream.
 type residualChange struct {
 	changeHeader
@@ -34,7 +35,7 @@ type changeHeader struct {
 func newResidualChange(change outbox.Change, delta io.ReaderAt, scale float32) residualChange {
 	result := residualChange{changeHeader: changeHeader{Decay: change.Decay, Gain: change.Gain, Scale: scale}, delta: delta}
 	if saved := change.Saved; saved != nil {
-		result.update, result.UpdateSize, result.LevelValue = saved.Content, uint32(len(saved.Content)), saved.LevelValue
+		result.update, result.UpdateSize, result.LevelValue = saved.Content, uint32(len(saved.Content)), change.SavedLevelValue
 	}
 	return result
 }
@@ -48,6 +49,7 @@ func (c *residualChange) applyChange(values []float32) error {
 	return processChunks(values, func(start int, chunk, buffer []float32) error {
 		sparsify.SubtractEntries(chunk, start, entries, c.LevelValue)
 		if c.delta == nil {
+			sparsify.ApplyDecay(chunk, cmp.Or(c.Decay, 1))
 			return nil
 		}
 		if err := c.readDelta(buffer, start); err != nil {

@@ -54,7 +54,7 @@ func (p *startPointSource) createStartPoint(local *localVersion, hasStepAhead bo
 			return nil, err
 		}
 		if update := p.store.getState().Run.Update; update != nil && update.Round <= local.Number && (update.IsSaved || update.Round == p.store.view.Load().Member.LastSavedRound) {
-			start.levelValue = update.LevelValue
+			start.levelValue = p.store.getState().Run.GetStoredLevelValue()
 			start.entries, err = decodeEntries(update.Content, run.ParameterCount)
 		}
 	}

@@ -50,7 +50,7 @@ type updateRequest struct {
 func (r *residualStore) changeResidual(run *runState, residual *sharedVector, change residualChange, request *updateRequest) error {
 	var group errgroup.Group
 	values := residual.values
-	if change.update != nil || change.delta != nil {
+	if change.update != nil || change.delta != nil || change.Decay > 0 {
 		values = residual.takeValues()
 		if err := change.applyChange(values); err != nil {
 			return err

@@ -96,12 +96,13 @@ func (u *updateScheduler) fillOutbox(view *timedView) error {
 	if err != nil || next.Run.Residual == nil {
 		return err
 	}
-	if err := u.residuals.changeResidual(&next.Run, residual, newResidualChange(next.Run.TakeSavedUpdate(), nil, 0), &updateRequest{view.Round, view.Member.Weight}); err != nil {
+	change := next.Run.PrepareSelection(view.Round)
+	if err := u.residuals.changeResidual(&next.Run, residual, newResidualChange(change, nil, 0), &updateRequest{view.Round, view.Member.Weight}); err != nil {
 		return err
 	}
 	update := next.Run.Update
 	u.planner.RecordSubmission(time.Since(startTime))
 	u.store.logger.Info("update selected", "round", update.Round, "seconds", time.Since(startTime).Seconds())
 	return u.store.commitState("selected", next,
-		LedgerRecord{Event: EventSelected, Run: next.Run.ID, Round: update.Round, Update: update.Digest, LevelValue: update.LevelValue})
+		LedgerRecord{Event: EventSelected, Run: next.Run.ID, Round: update.Round, Decay: change.Decay, Update: update.Digest, LevelValue: update.LevelValue})
 }

@@ -3,7 +3,6 @@ package member
 import (
 	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -74,24 +73,6 @@ func TestMemberWithAnEarlyTargetWaitsForItsDelta(t *testing.T) {
 	view.TargetSeconds = 1.3
 	require.InDelta(t, 0.5, a.planner.PlanTraining(view.View, 0).Seconds(), 1e-6)
 	require.InDelta(t, 4.3+0.15-1.4, a.planner.PlanUpload(view.View, 0).Seconds(), 1e-6)
-}
-
-func TestDeltaWaitsForTheUploadOnlyIfADecayIsOverdue(t *testing.T) {
-	for name, test := range map[string]struct {
-		isDecayDue                  bool
-		receiptDelay, expectedDelay time.Duration
-	}{"no decay is due": {false, time.Second, 0}, "overdue": {true, time.Second, time.Second}, "no receipt": {true, time.Hour, 3400 * time.Millisecond}} {
-		synctest.Test(t, func(t *testing.T) {
-			a, current, view := newReferenceRound(t, ModePipelined, 3*time.Second)
-			a.store.view.Store(view)
-			current.Run.IsDecayDue = test.isDecayDue
-			resolved, startTime := *current, time.Now()
-			require.NoError(t, current.Run.FillOutbox(outbox.Update{Round: 6}))
-			defer time.AfterFunc(test.receiptDelay, func() { a.store.current.Store(&resolved); a.store.changes.NotifySubscribers() }).Stop()
-			require.Error(t, a.deltas.confirmDelta(t.Context(), DeltaRequest{Sequence: 3, Scale: -1}), "the request ends at its validation")
-			require.InDelta(t, test.expectedDelay, time.Since(startTime), float64(time.Millisecond), name)
-		})
-	}
 }
 
 func TestPrivateRoundGetsAnUpdateWithoutADeltaOnlyDuringAStepThatFollowsATimeout(t *testing.T) {

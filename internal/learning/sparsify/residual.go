@@ -33,6 +33,15 @@ func AccumulateDelta(residual, delta []float32, plan recipe.Plan) error {
 	return nil
 }
 
+// ApplyDecay multiplies residual by decay.
+func ApplyDecay(residual []float32, decay float64) {
+	if factor := float32(decay); factor != 1 {
+		for index := range residual {
+			residual[index] *= factor
+		}
+	}
+}
+
 // AddStepAhead turns a version into the starting point of local training: version + StepAhead*residual/Gain.
 func AddStepAhead(version, residual []float32, plan recipe.Plan) {
 	factor := float32(plan.StepAhead / plan.Gain)

@@ -24,7 +24,8 @@ type Update struct {
 }
 
 // Account describes the stored vector of one run. The residual is that vector minus Update. Only a saved update is ever
-// subtracted from the vector, so returning an unsaved one just drops Update, which is exact.
+// subtracted from the vector, so returning an unsaved one just drops Update, which is exact. A decay applies to the whole
+// vector, so a saved update is subtracted only as far as it has not decayed.
 type Account struct {
 	AcceptedSequence uint64  `json:"accepted_sequence"`
 	Update           *Update `json:"update,omitempty"`
@@ -38,8 +39,10 @@ type Account struct {
 	SavedUpdate *Update `json:"saved_update,omitempty"`
 	// SavedSequence is the Sequence of the last saved update.
 	SavedSequence uint64 `json:"saved_sequence"`
-	// IsDecayDue holds from a saved update until a delta decays the residual.
+	// IsDecayDue holds from the creation of an update until the next decay, or until the update returns to the residual.
 	IsDecayDue bool `json:"is_decay_due"`
+	// DecayedShare is the share of Update that decays have removed from the stored vector.
+	DecayedShare float64 `json:"decayed_share,omitzero"`
 	// DeltaProgress is the run's progress in the round of the last delta.
 	DeltaProgress float64 `json:"delta_progress,omitzero"`
 
@@ -47,10 +50,11 @@ type Account struct {
 	MissedCount int `json:"missed_count"`
 }
 
-// Change sets vector = Decay*(vector - Saved) + Gain*delta. Saved may be nil. Decay and Gain apply only with a delta.
+// Change sets vector = Decay*(vector - Saved) + Gain*delta. Saved may be nil, and its levels have SavedLevelValue.
+// Without a delta, a Decay of 0 means 1.
 type Change struct {
-	Saved       *Update
-	Decay, Gain float64
+	Saved                        *Update
+	SavedLevelValue, Decay, Gain float64
 }
 
 // Demand says whether the round of a delta needs an update of the member.
@@ -87,9 +91,9 @@ func (a *Account) IsLastDeltaUnsent() bool {
 // AcceptDelta accounts for the next delta, which has stepCount steps of round. If needsUpdate, FillOutbox follows.
 func (a *Account) AcceptDelta(round *protocol.Descriptor, stepCount int, demand Demand) (change Change, needsUpdate bool) {
 	a.AcceptedSequence++
-	decay := a.takeDecay(round, stepCount)
 	change = a.TakeSavedUpdate()
-	change.Decay, change.Gain = decay, round.Plan.Gain*round.Plan.Anneal
+	change.Decay, change.Gain = a.takeDecay(round, stepCount), round.Plan.Gain*round.Plan.Anneal
+	a.DecayedShare = 1 - change.Decay*(1-a.DecayedShare)
 	if a.LastUpdateRound >= round.Round || demand == DemandUpdate {
 		return change, a.LastUpdateRound < round.Round
 	}
@@ -99,28 +103,41 @@ func (a *Account) AcceptDelta(round *protocol.Descriptor, stepCount int, demand 
 	return change, false
 }
 
-// takeDecay returns the decay that applies to the next delta. The stored vector still contains the outbox, which must
-// not decay, so a decay waits until that is resolved. A delta without steps after an empty round only resends the residual,
-// and does not decay it, or the member would soon have nothing to send.
+// takeDecay returns the decay that applies to the next delta. A delta without steps after an empty round only resends the
+// residual, and does not decay it, or the member would soon have nothing to send.
 func (a *Account) takeDecay(round *protocol.Descriptor, stepCount int) float64 {
 	isResend := stepCount == 0 && a.DeltaProgress == round.Progress
 	a.DeltaProgress = round.Progress
-	if a.GetOutbox() != nil || (!a.IsDecayDue && (isResend || (round.Plan.DecaysAfterSave && round.Plan.Decay > 0))) {
+	if !a.IsDecayDue && (isResend || (round.Plan.DecaysAfterSave && round.Plan.Decay > 0)) {
 		return 1
 	}
 	a.IsDecayDue = false
 	return round.Plan.Decay
 }
 
+// PrepareSelection returns the change that precedes an update without a delta. It has the decay of the last saved update,
+// unless a delta has had it. A decay of 0 would leave nothing to select, and waits for a delta. FillOutbox follows.
+func (a *Account) PrepareSelection(round *protocol.Descriptor) Change {
+	change := a.TakeSavedUpdate()
+	if a.IsDecayDue {
+		change.Decay = round.Plan.Decay
+	}
+	return change
+}
+
+// GetStoredLevelValue returns the value that a level of a saved Update has in the stored vector.
+func (a *Account) GetStoredLevelValue() float64 { return a.Update.LevelValue * (1 - a.DecayedShare) }
+
 // TakeSavedUpdate returns the change that subtracts a saved Update from the stored vector, if there is one.
 func (a *Account) TakeSavedUpdate() (change Change) {
 	if a.Update != nil && a.Update.IsSaved {
+		change.SavedLevelValue = a.GetStoredLevelValue()
 		change.Saved, a.SavedUpdate, a.Update = a.Update, a.Update, nil
 	}
 	return change
 }
 
-// FillOutbox makes update the outbox. It must be taken from the stored vector after AcceptDelta or TakeSavedUpdate.
+// FillOutbox makes update the outbox. It must be taken from the stored vector after AcceptDelta or PrepareSelection.
 func (a *Account) FillOutbox(update Update) error {
 	if a.Update != nil {
 		return fmt.Errorf("the update of round %d is unresolved, so round %d gets none", a.Update.Round, update.Round)
@@ -130,6 +147,7 @@ func (a *Account) FillOutbox(update Update) error {
 	}
 	update.Sequence = a.AcceptedSequence
 	a.Update, a.LastUpdateRound, a.StandbyRound, a.IsOutboxUnsent = &update, update.Round, 0, true
+	a.IsDecayDue, a.DecayedShare = true, 0
 	return nil
 }
 
@@ -139,7 +157,7 @@ func (a *Account) ReleaseOutbox() { a.IsOutboxUnsent = false }
 // RetractOutbox returns an outbox that was never released to the residual, so that its round may get another update.
 func (a *Account) RetractOutbox() (isRetracted bool) {
 	if isRetracted = a.GetOutbox() != nil && a.IsOutboxUnsent; isRetracted {
-		a.Update, a.LastUpdateRound = nil, a.Update.Round-1
+		a.Update, a.LastUpdateRound, a.IsDecayDue = nil, a.Update.Round-1, false
 	}
 	return isRetracted
 }
@@ -147,13 +165,13 @@ func (a *Account) RetractOutbox() (isRetracted bool) {
 // ResolveOutbox empties the outbox. An update that was not saved returns to the residual.
 func (a *Account) ResolveOutbox(isSaved bool) {
 	if !isSaved {
-		a.Update = nil
+		a.Update, a.IsDecayDue = nil, false
 		a.MissedCount++
 		return
 	}
 	saved := *a.Update
 	saved.IsSaved = true
-	a.Update, a.LastSavedRound, a.SavedSequence, a.IsDecayDue = &saved, saved.Round, saved.Sequence, true
+	a.Update, a.LastSavedRound, a.SavedSequence = &saved, saved.Round, saved.Sequence
 	a.SavedCount++
 }
 

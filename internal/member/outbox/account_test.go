@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"math/rand/v2"
 	"testing"
@@ -28,6 +29,8 @@ type member struct {
 	stored  vector
 	// accepted and removed are the totals that the member declares: its deltas, and its decay and discards.
 	accepted, removed vector
+	// outboxShare is the product of the decays since the outbox was filled.
+	outboxShare float64
 }
 
 // simulation plays a trainer, a cluster and crashes against one member.
@@ -36,7 +39,7 @@ type simulation struct {
 	t      *testing.T
 	random *rand.Rand
 	round  protocol.Descriptor
-	// entries has the content of each update, indexed by its LevelValue. received has the one that the cluster got for each round.
+	// entries has the content of each update, numbered from 1 by its LevelValue. received has the one that the cluster got for each round.
 	entries  []vector
 	received map[uint32]float64
 	// saved is the sum of the updates that the cluster has merged, and savedRounds has their rounds.
@@ -48,11 +51,42 @@ func (s *simulation) getEntries(update *outbox.Update) vector {
 	if update == nil {
 		return vector{}
 	}
-	return s.entries[int(update.LevelValue)]
+	return s.entries[int(update.LevelValue)-1]
 }
 
 func (s *simulation) getResidual() vector {
-	return s.stored.addScaled(-1, s.getEntries(s.account.Update))
+	update := s.account.Update
+	if update != nil && update.IsSaved {
+		return s.stored.addScaled(-s.account.GetStoredLevelValue()/update.LevelValue, s.getEntries(update))
+	}
+	return s.stored.addScaled(-1, s.getEntries(update))
+}
+
+// applyChange declares a decay of the residual and the outbox.
+func (s *simulation) applyChange(change outbox.Change, delta vector) {
+	if saved := change.Saved; saved != nil {
+		s.stored = s.stored.addScaled(-change.SavedLevelValue/saved.LevelValue, s.getEntries(saved))
+	}
+	s.accepted, s.removed = s.accepted.addScaled(change.Gain, delta), s.removed.addScaled(1-change.Decay, s.stored)
+	s.stored = vector{}.addScaled(change.Decay, s.stored).addScaled(change.Gain, delta)
+	if s.account.GetOutbox() != nil {
+		s.outboxShare *= change.Decay
+	}
+}
+
+// resolveOutbox takes back the declared decay of a saved update.
+func (s *simulation) resolveOutbox(isSaved bool) {
+	if isSaved {
+		s.removed = s.removed.addScaled(s.outboxShare-1, s.getEntries(s.account.Update))
+	}
+	s.account.ResolveOutbox(isSaved)
+}
+
+func (s *simulation) selectUpdate() {
+	change := s.account.PrepareSelection(&s.round)
+	change.Decay = cmp.Or(change.Decay, 1)
+	s.applyChange(change, vector{})
+	s.fillOutbox()
 }
 
 func (s *simulation) fillOutbox() {
@@ -60,8 +94,8 @@ func (s *simulation) fillOutbox() {
 	for index, value := range s.stored {
 		entries[index] = float64(int(value) * s.random.IntN(2))
 	}
-	s.entries = append(s.entries, entries)
-	require.NoError(s.t, s.account.FillOutbox(outbox.Update{Round: s.round.Round, LevelValue: float64(len(s.entries) - 1)}))
+	s.entries, s.outboxShare = append(s.entries, entries), 1
+	require.NoError(s.t, s.account.FillOutbox(outbox.Update{Round: s.round.Round, LevelValue: float64(len(s.entries))}))
 }
 
 func (s *simulation) acceptDelta() {
@@ -73,10 +107,8 @@ func (s *simulation) acceptDelta() {
 	if unresolved := s.account.GetOutbox(); unresolved != nil && unresolved.Round < s.round.Round {
 		demand = outbox.DemandNone // The delta is of an earlier task, because no task is issued while the outbox is filled.
 	}
-	residual := s.getResidual()
 	change, needsUpdate := s.account.AcceptDelta(&s.round, s.random.IntN(2), demand)
-	s.accepted, s.removed = s.accepted.addScaled(change.Gain, delta), s.removed.addScaled(1-change.Decay, residual)
-	s.stored = vector{}.addScaled(change.Decay, s.stored.addScaled(-1, s.getEntries(change.Saved))).addScaled(change.Gain, delta)
+	s.applyChange(change, delta)
 	if needsUpdate {
 		s.fillOutbox()
 	}
@@ -89,8 +121,7 @@ func (s *simulation) changeMember() {
 	case action < 4:
 		s.acceptDelta()
 	case action < 6 && unresolved == nil && s.account.LastUpdateRound < s.round.Round:
-		s.stored = s.stored.addScaled(-1, s.getEntries(s.account.TakeSavedUpdate().Saved))
-		s.fillOutbox()
+		s.selectUpdate()
 	case action == 6:
 		s.account.RetractOutbox()
 	case action == 7 && unresolved == nil:
@@ -99,7 +130,7 @@ func (s *simulation) changeMember() {
 	case action < 10 && unresolved != nil:
 		s.account.ReleaseOutbox()
 	case unresolved != nil && (s.savedRounds[unresolved.Round] || unresolved.Round < s.round.Round):
-		s.account.ResolveOutbox(s.savedRounds[unresolved.Round])
+		s.resolveOutbox(s.savedRounds[unresolved.Round])
 	}
 }
 
@@ -113,7 +144,7 @@ func (s *simulation) changeCluster() {
 		s.received[number] = unresolved.LevelValue
 	}
 	if index, isReceived := s.received[number]; isReceived && !s.savedRounds[number] && s.random.IntN(2) == 0 {
-		s.saved, s.savedRounds[number] = s.saved.addScaled(1, s.entries[int(index)]), true
+		s.saved, s.savedRounds[number] = s.saved.addScaled(1, s.entries[int(index)-1]), true
 	} else if s.random.IntN(4) == 0 {
 		s.round.Round++
 		s.round.Progress += float64(s.random.IntN(2))
@@ -142,5 +173,30 @@ func TestAnySequenceOfTransitionsAndCrashesConservesMass(t *testing.T) {
 		}
 		require.NotEmpty(t, s.savedRounds, "seed %d", seed)
 		require.InDelta(t, len(s.savedRounds), s.account.SavedCount, 1, "seed %d", seed)
+	}
+}
+
+// The oracle is a member in lockstep, whose every delta follows the receipt.
+func TestEachSavedUpdateDecaysItsRemainderOnceWheneverTheDeltasArrive(t *testing.T) {
+	for seed := range uint64(50) {
+		s := &simulation{t: t, random: rand.New(rand.NewPCG(seed, 0))}
+		s.round = protocol.Descriptor{Round: 1, Plan: protocol.Plan{Gain: 1, Anneal: 1, Decay: 0.5, DecaysAfterSave: true}}
+		var expected vector
+		acceptDeltas := func() (sum vector) {
+			for range s.random.IntN(3) {
+				delta := vector{64, float64(s.random.IntN(99)), -7, 1}
+				change, _ := s.account.AcceptDelta(&s.round, 1, outbox.DemandNone)
+				s.applyChange(change, delta)
+				sum = sum.addScaled(1, delta)
+			}
+			return sum
+		}
+		for ; s.round.Round <= 30; s.round.Round++ {
+			s.selectUpdate()
+			require.InDeltaSlice(t, expected[:], s.stored[:], 1e-9, "seed %d, round %d", seed, s.round.Round)
+			remainder, deltasDuringUpload := s.getResidual(), acceptDeltas()
+			s.resolveOutbox(true)
+			expected = deltasDuringUpload.addScaled(1, acceptDeltas()).addScaled(0.5, remainder)
+		}
 	}
 }

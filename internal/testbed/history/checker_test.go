@@ -423,7 +423,7 @@ func TestLedgerDetectsLostAndDuplicatedMass(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ledger := NewLedger(2)
 			ledger.AddDelta(testPlan, []float32{1, -2})
-			ledger.SubtractUpdate(testPlan, 2, codec.Entries{Indices: []uint32{0}, Levels: []int32{1}})
+			ledger.SubtractUpdate(1, testPlan, 2, codec.Entries{Indices: []uint32{0}, Levels: []int32{1}})
 			ledger.AddDelta(testPlan, []float32{0.5, 0.5})
 			require.Equal(t, test.isConserved, ledger.CompareResidual(test.residual, nil) == nil)
 		})
@@ -435,7 +435,7 @@ func TestLedgerAcceptsTheRoundingOfASmallSubtraction(t *testing.T) {
 	for ulpCount, isConserved := range map[uint32]bool{0: true, 4: false} {
 		ledger := NewLedger(1)
 		require.Error(t, ledger.CompareResidual([]float32{1}, nil))
-		ledger.SubtractUpdate(testPlan, 100, codec.Entries{Indices: []uint32{0}, Levels: []int32{1}})
+		ledger.SubtractUpdate(1, testPlan, 100, codec.Entries{Indices: []uint32{0}, Levels: []int32{1}})
 		residual := math.Float32frombits(math.Float32bits(0.999) + ulpCount)
 		require.Equal(t, isConserved, ledger.CompareResidual([]float32{residual}, nil) == nil)
 	}

@@ -14,13 +14,16 @@ import (
 //
 // must hold. A Ledger is not safe for concurrent use.
 type Ledger struct {
-	// HasOutbox postpones the decay, as an unresolved update does.
-	HasOutbox bool
+	// OutboxRound is the round of the update that is unresolved at the next delta, or 0.
+	OutboxRound uint32
 
 	residual []float64
 	// tolerances bound the rounding error that the agent's float32 arithmetic has accumulated.
 	tolerances []float64
 	isDecayDue bool
+	// The update of decayedRound has been multiplied by outboxDecay while it was unresolved.
+	decayedRound uint32
+	outboxDecay  float64
 }
 
 // NewLedger returns the ledger of a member with a zero residual.
@@ -30,10 +33,15 @@ func NewLedger(parameterCount int) *Ledger {
 
 // AddDelta records a local delta that the agent accepted under plan.
 func (l *Ledger) AddDelta(plan recipe.Plan, delta []float32) {
-	if l.HasOutbox || (plan.DecaysAfterSave && !l.isDecayDue && plan.Decay > 0) {
+	if l.OutboxRound != 0 && l.OutboxRound != l.decayedRound {
+		l.isDecayDue, l.decayedRound, l.outboxDecay = true, l.OutboxRound, 1
+	}
+	if plan.DecaysAfterSave && !l.isDecayDue && plan.Decay > 0 {
 		plan.Decay = 1
 	}
-	l.isDecayDue = l.isDecayDue && l.HasOutbox
+	if l.isDecayDue = false; l.OutboxRound != 0 {
+		l.outboxDecay *= plan.Decay
+	}
 	for index, value := range delta {
 		kept, added := plan.Decay*l.residual[index], plan.Gain*plan.Anneal*float64(value)
 		l.residual[index] = kept + added
@@ -41,9 +49,22 @@ func (l *Ledger) AddDelta(plan recipe.Plan, delta []float32) {
 	}
 }
 
-// SubtractUpdate records a saved update.
-func (l *Ledger) SubtractUpdate(plan recipe.Plan, weight uint32, entries codec.Entries) {
-	l.isDecayDue = true
+// SelectUpdate records an update without a delta, in a round with decay.
+func (l *Ledger) SelectUpdate(decay float64) {
+	if l.isDecayDue && decay > 0 {
+		for index := range l.residual {
+			l.residual[index] *= decay
+			l.tolerances[index] = decay*l.tolerances[index] + 2*float32Epsilon*math.Abs(l.residual[index])
+		}
+	}
+	l.isDecayDue = false
+}
+
+// SubtractUpdate records the update that round has saved.
+func (l *Ledger) SubtractUpdate(round uint32, plan recipe.Plan, weight uint32, entries codec.Entries) {
+	if l.isDecayDue = round != l.decayedRound; !l.isDecayDue {
+		plan.Step *= l.outboxDecay
+	}
 	for position, index := range entries.Indices {
 		value := float64(entries.Levels[position]) * plan.Step / float64(weight)
 		l.residual[index] -= value

@@ -69,6 +69,8 @@ type Trainer struct {
 	deferredTasks  []agent.Task
 	isConfirmed    bool
 	lastSavedRound uint32
+	// selectedRound is that of the last update without a delta in the ledger.
+	selectedRound uint32
 	// knownRecordCount is the number of records that the agent's ledger had received at the last task.
 	knownRecordCount   int
 	lossToleranceCount int
@@ -320,6 +322,7 @@ func (t *Trainer) checkLedger(ctx context.Context, state agent.Ledger, task *age
 	for index, accepted := range acceptedTasks {
 		t.addDelta(&accepted, plans[index], state.Records)
 	}
+	t.replayUpdates(state.Records)
 	t.subtractSavedUpdates(task.Round - 1)
 	if guarantee, err := t.checkResidual(state, task, isAccepted); err != nil {
 		w.Checker.ReportViolation(guarantee, "agent %d at the task of round %d: %v", t.member, task.Round, err)
@@ -332,18 +335,33 @@ func (t *Trainer) checkLedger(ctx context.Context, state agent.Ledger, task *age
 
 // addDelta takes from records only the order of the delta and the updates that the agent has created without one.
 func (t *Trainer) addDelta(task *agent.Task, plan recipe.Plan, records []agent.LedgerRecord) {
-	t.ledger.HasOutbox = false
+	if index := slices.IndexFunc(records, func(record agent.LedgerRecord) bool {
+		return record.Event == agent.EventAccepted && record.Round == task.Round
+	}); index >= 0 {
+		records = records[:index]
+	}
+	t.replayUpdates(records)
+	t.ledger.AddDelta(plan, scaleLevels(t.generateLevels(task)))
+}
+
+// replayUpdates applies the saves and selections of records that the ledger lacks. The round of a selection can still be
+// open and have no manifest, so its decay is the declared one.
+func (t *Trainer) replayUpdates(records []agent.LedgerRecord) {
+	t.ledger.OutboxRound = 0
 	for _, record := range records {
-		if record.Event == agent.EventAccepted && record.Round == task.Round {
-			break
-		}
-		// Several deltas can be accepted while one update is unresolved.
-		t.ledger.HasOutbox = record.Event == agent.EventSelected || record.Event == agent.EventAccepted && (t.ledger.HasOutbox || !record.Update.IsZero())
-		if record.Event == agent.EventSaved {
+		switch {
+		case record.Event == agent.EventSaved:
 			t.subtractSavedUpdates(record.Round)
+		case record.Event == agent.EventSelected && record.Round > t.selectedRound:
+			t.ledger.SelectUpdate(record.Decay)
+			t.selectedRound = record.Round
+		}
+		if record.Event != agent.EventAccepted && record.Event != agent.EventSelected {
+			t.ledger.OutboxRound = 0
+		} else if !record.Update.IsZero() { // Several deltas can be accepted while one update is unresolved.
+			t.ledger.OutboxRound = record.Round
 		}
 	}
-	t.ledger.AddDelta(plan, scaleLevels(t.generateLevels(task)))
 }
 
 func (t *Trainer) checkResidual(state agent.Ledger, task *agent.Task, isAccepted bool) (history.Guarantee, error) {
@@ -397,7 +415,7 @@ func (t *Trainer) subtractSavedUpdates(version uint32) {
 	defer t.savedMutex.Unlock()
 	for ; len(t.savedUpdates) > 0 && t.savedUpdates[0].manifest.Version <= version; t.savedUpdates = t.savedUpdates[1:] {
 		update := t.savedUpdates[0]
-		t.ledger.SubtractUpdate(update.manifest.Plan, update.weight, update.entries)
+		t.ledger.SubtractUpdate(update.manifest.Version, update.manifest.Plan, update.weight, update.entries)
 		t.lastSavedRound = update.manifest.Version
 	}
 }
