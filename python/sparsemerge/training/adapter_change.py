@@ -9,6 +9,7 @@ import torch
 from torch._utils import _flatten_dense_tensors, _unflatten_dense_tensors
 
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.training.singular_values import list_matrix_batches, shrink_matrices
 
 # On a CPU, the operands of this many values stay in the cache. On a GPU, their kernels outlast their launches.
 CPU_CHUNK_SIZE, GPU_CHUNK_SIZE = 2**19, 2**26
@@ -17,11 +18,22 @@ LEVELS_PER_RMS = 1.4
 
 
 class _Chunk:
-    """Consecutive tensors of one dtype and device, and their flat reference values."""
+    """Consecutive tensors of one dtype and device, and their flat reference values.
+
+    Attributes:
+        deferred: The part of the reference that has not been submitted.
+        held_change: The flat change within AdapterChange.hold_change, once an operation has needed it.
+        squared_norm: That of `held_change`, if it is known.
+        is_stale: Whether the tensors lack a modification of `held_change` or of the reference.
+    """
 
     def __init__(self, tensors: list[torch.Tensor]) -> None:
         self.tensors = tensors
-        self.deferred: torch.Tensor | None = None  # The part of the reference that has not been submitted.
+        self.deferred: torch.Tensor | None = None
+        self.held_change: torch.Tensor | None = None
+        self.squared_norm: float | None = None
+        self.is_holding = self.is_stale = False
+        self.matrix_batches = list_matrix_batches([tensor.shape for tensor in tensors])
         self._set_reference(torch.cat([tensor.detach().flatten() for tensor in tensors]))
 
     def follow_device(self) -> "_Chunk":
@@ -34,7 +46,31 @@ class _Chunk:
         self.reference, self.parts = values, _unflatten_dense_tensors(values, self.tensors)
 
     def compute_change(self) -> torch.Tensor:
-        return (_flatten_dense_tensors(self.tensors) - self.reference).float()
+        if self.held_change is not None:
+            return self.held_change
+        values = _flatten_dense_tensors(self.tensors)  # For a single tensor, it is a view.
+        change = (values.sub_(self.reference) if len(self.tensors) > 1 else values - self.reference).float()
+        self.held_change = change if self.is_holding else None
+        return change
+
+    def compute_squared_norm(self, change: torch.Tensor) -> float:
+        """`change` is the result of compute_change."""
+        squared_norm = change.dot(change).item() if self.squared_norm is None else self.squared_norm
+        self.squared_norm = squared_norm if self.is_holding else None
+        return squared_norm
+
+    def modify_change(self) -> torch.Tensor:
+        """Returns the held change, which the caller modifies in place."""
+        assert self.is_holding
+        change, self.squared_norm, self.is_stale = self.compute_change(), None, True
+        return change
+
+    def release_change(self) -> None:
+        """Brings the tensors up to date, and drops the held change."""
+        if self.is_stale:
+            assert self.held_change is not None
+            self.load_values(self.reference + self.held_change)
+        self.held_change, self.squared_norm, self.is_stale = None, None, False
 
     def load_values(self, values: torch.Tensor) -> None:
         torch._foreach_copy_(self.tensors, _unflatten_dense_tensors(values.to(self.reference), self.tensors))
@@ -57,14 +93,34 @@ class AdapterChange:
     def _chunks(self) -> list[_Chunk]:
         return [chunk.follow_device() for chunk in self._stored_chunks]
 
-    def list_pairs(self) -> list[tuple[torch.Tensor, torch.Tensor]]:
-        """Returns each tensor with its reference values."""
-        return [pair for chunk in self._chunks for pair in zip(chunk.tensors, chunk.parts, strict=True)]
+    @contextlib.contextmanager
+    def hold_change(self) -> Iterator[None]:
+        """Makes the methods share one flat copy of the change, so that the tensors are read and written only once.
+
+        Within the context, only these methods may use the tensors.
+        """
+        chunks = [chunk for chunk in self._chunks if not chunk.is_holding]
+        for chunk in chunks:
+            chunk.is_holding = True
+        try:
+            yield
+        finally:
+            with torch.no_grad():
+                for chunk in chunks:
+                    chunk.is_holding = False
+                    chunk.release_change()
+
+    @torch.no_grad()
+    def release_change(self) -> None:
+        """Brings the tensors up to date within hold_change, so that the caller can use them until the next method."""
+        for chunk in self._chunks:
+            chunk.release_change()
 
     @torch.no_grad()
     def compute_rms(self) -> float:
         """Returns the root mean square of the change."""
-        return math.sqrt(sum(change.dot(change).item() for change in self.iterate_changes()) / sum(self._sizes))
+        squared_norm = sum(chunk.compute_squared_norm(chunk.compute_change()) for chunk in self._chunks)
+        return math.sqrt(squared_norm / sum(self._sizes))
 
     @torch.no_grad()
     def iterate_changes(self) -> Iterator[torch.Tensor]:
@@ -76,13 +132,27 @@ class AdapterChange:
     def scale_values(self, factor: float) -> None:
         """Multiplies the change by `factor`."""
         for chunk in self._chunks:
-            if chunk.reference.is_floating_point():  # The counter of batch normalization is an integer.
+            if not chunk.reference.is_floating_point():  # The counter of batch normalization is an integer.
+                continue
+            if chunk.is_holding:
+                chunk.modify_change().mul_(factor)
+            else:
                 torch._foreach_lerp_(chunk.tensors, chunk.parts, 1 - factor)
+
+    @torch.no_grad()
+    def shrink_singular_values(self, strength: float) -> None:
+        """Applies singular_values.shrink_matrices to the change of each matrix."""
+        with self.hold_change():
+            for chunk in self._chunks:
+                if chunk.matrix_batches:
+                    change = chunk.modify_change()
+                    shrink_matrices([change.as_strided(*arguments) for arguments in chunk.matrix_batches], strength)
 
     @torch.no_grad()
     def reset_values(self, start: torch.Tensor) -> None:
         """Sets the tensors and the reference to the flat vector `start`."""
         for chunk, values in zip(self._chunks, start.split(self._sizes), strict=True):
+            chunk.release_change()
             chunk.reference.copy_(values)
             chunk.deferred = None
             torch._foreach_copy_(chunk.tensors, chunk.parts)
@@ -91,31 +161,39 @@ class AdapterChange:
     def rebase_change(self, start: torch.Tensor) -> None:
         """Sets the reference to the flat vector `start`, and keeps the change."""
         for chunk, values in zip(self._chunks, start.split(self._sizes), strict=True):
-            torch._foreach_sub_(chunk.tensors, chunk.parts)
+            if chunk.is_holding:
+                chunk.compute_squared_norm(chunk.modify_change())  # The change is in the cache now.
+            else:
+                torch._foreach_sub_(chunk.tensors, chunk.parts)
             chunk.reference.copy_(values)
             if chunk.deferred is not None:
                 chunk.reference += chunk.deferred
-            torch._foreach_add_(chunk.tensors, chunk.parts)
+            if not chunk.is_holding:
+                torch._foreach_add_(chunk.tensors, chunk.parts)
 
     @torch.no_grad()
     def defer_change(self) -> None:
         """Starts a new change at zero. The tensors keep the old one, and restore_change adds it to the new one."""
         self.restore_change()
         for chunk in self._chunks:
+            chunk.release_change()
             values = _flatten_dense_tensors(chunk.tensors)
             chunk.deferred = values - chunk.reference
             chunk.reference.copy_(values)
 
+    @torch.no_grad()
     def restore_change(self) -> None:
         """Makes the change include all that was deferred."""
         for chunk in self._chunks:
             if chunk.deferred is not None:
+                chunk.release_change()
                 chunk.reference -= chunk.deferred
                 chunk.deferred = None
 
     @contextlib.contextmanager
     def use_values(self, values: torch.Tensor | None = None) -> Iterator[None]:
         """Makes the tensors hold a flat vector, or by default the reference, until the context ends."""
+        self.release_change()
         parts = [chunk.reference for chunk in self._chunks] if values is None else values.split(self._sizes)
         with torch.no_grad():
             trained = [_flatten_dense_tensors(chunk.tensors).clone() for chunk in self._chunks]
@@ -129,9 +207,10 @@ class AdapterChange:
     def measure_level(self) -> float:
         """Returns the value of one int8 level of the change, which is 0 only if nothing has changed."""
         squared_norm = largest = 0.0
-        for change in self.iterate_changes():
-            chunk_square, chunk_largest = torch.stack([change.dot(change), change.abs_().max()]).tolist()
-            squared_norm, largest = squared_norm + chunk_square, max(largest, chunk_largest)
+        for chunk in self._chunks:
+            squared_norm += chunk.compute_squared_norm(change := chunk.compute_change())
+            minimum, maximum = change.aminmax()
+            largest = max(largest, -minimum.item(), maximum.item())
         if not math.isfinite(squared_norm):
             raise SparsemergeError("local training gave NaN or infinity; check the data, the loss and the precision")
         return max(math.sqrt(squared_norm / sum(self._sizes)) / LEVELS_PER_RMS, largest / torch.iinfo(torch.int8).max)
@@ -141,7 +220,9 @@ class AdapterChange:
         """Returns the change as int8 levels, which the agent can log, and keeps only its rounding error."""
         levels = []
         for chunk in self._chunks:
-            change = chunk.compute_change().div_(level_value).round_()
+            change = chunk.compute_change()
+            chunk.release_change()
+            change.div_(level_value).round_()
             if chunk.reference.is_floating_point():
                 chunk.reference.add_(change, alpha=level_value)
             levels.append(change.to(torch.int8).cpu())

@@ -8,7 +8,6 @@ from sparsemerge.training.adapter_change import AdapterChange
 from sparsemerge.training.layout import AdapterLayout
 from sparsemerge.training.predictions import compute_predictions, disable_dropout
 from sparsemerge.training.processes import run_on_main
-from sparsemerge.training.singular_values import shrink_singular_values
 
 PROBE_COUNT, PROBE_LENGTH = 8, 32
 # The limit on a round's divergence rarely binds, so one sequence in this many measures it well enough.
@@ -40,6 +39,7 @@ class ModelChange(AdapterChange):
 
     def measure_divergence(self) -> float:
         """Implements LocalChange."""
+        self.release_change()  # It rounds the change, so every process must do it.
         return run_on_main(self._compare_predictions) if len(self._tokens) else 0
 
     @torch.no_grad()
@@ -48,7 +48,3 @@ class ModelChange(AdapterChange):
             with self.use_values():
                 start = compute_predictions(self._model, self._tokens)
             return start.compute_divergence(compute_predictions(self._model, self._tokens))
-
-    def shrink_singular_values(self, strength: float) -> None:
-        """Implements LocalChange."""
-        shrink_singular_values(self.list_pairs(), strength)

@@ -124,6 +124,7 @@ class RoundLoop:
             self._agent, task, lambda version: self.task.state != "train" or self._evaluator.is_due(version)
         )
         self._newest_version = 0
+        self._start_point: torch.Tensor | None = None  # That of the newest version, until the model has moved to it.
         self._versions.clear()
         # The version in the model, once an iteration has ended without an exception.
         self.final_version: int | None = None
@@ -158,7 +159,7 @@ class RoundLoop:
                 yield current_round
                 self._receive_task(current_round, is_required=True)
                 if self.task.state == "train":
-                    self._follow_version()  # The loop body need not resume iterate_steps.
+                    self._receive_vectors()  # The loop body need not resume iterate_steps.
                     self._finish_round(current_round)
             bar.n = self.task.version
             bar.set_postfix_str("")
@@ -180,10 +181,11 @@ class RoundLoop:
         """Returns whether the round takes another step."""
         bar.set_postfix_str(f"steps={current_round.step_count}")
         self._receive_task(current_round, is_required=self._pipeline.get_remaining_seconds() <= 0)
-        self._follow_version()
+        self._receive_vectors()
         if self._pipeline.has_task and not self._has_budget(current_round):
             current_round.sequence = 0 if self._is_deferred() else self.task.sequence
             return False
+        self._follow_version()
         self._report_tokens()
         self._controller.finish_step(self._change, current_round.step_count, self._get_progress(current_round))
         current_round.learning_rate = self._controller.learning_rate
@@ -199,21 +201,22 @@ class RoundLoop:
 
     def _load_start_point(self) -> None:
         self._pipeline.wait_for_vectors(self.task.version)
-        start = self._take_start_point()
+        self._receive_vectors()
+        start, self._start_point = self._start_point, None
         assert start is not None
         self._change.reset_values(start)
         self._deferred_step_count = 0
 
     def _follow_version(self) -> None:
         """Moves the unsubmitted change onto the start point of a new version, if there is one."""
-        if (start := self._take_start_point()) is not None and not self._privacy:
+        start, self._start_point = self._start_point, None
+        if start is not None and not self._privacy:
             self._change.rebase_change(start)
 
-    def _take_start_point(self) -> torch.Tensor | None:
-        """Returns the start point of a new version, if there is one."""
+    def _receive_vectors(self) -> None:
         self._versions.update(self._pipeline.take_vectors())
-        self._newest_version, start = self._versions.pop(START, (self._newest_version, None))
-        return start
+        if START in self._versions:
+            self._newest_version, self._start_point = self._versions.pop(START)
 
     def _count_tokens(self) -> contextlib.AbstractContextManager[object]:
         def add_inputs(embedding: torch.nn.Module, arguments: object, output: torch.Tensor) -> None:
@@ -275,13 +278,15 @@ class RoundLoop:
         self._report_tokens()
         self._unsubmitted_token_count += self._controller.token_count
         self._rehearse_conversations()
-        self._controller.finish_round(self._change, step_count, run_on_main(lambda: current_round.epoch_count))
-        if self._is_deferred():
-            self._change.defer_change()
-            self._deferred_step_count += step_count
-            self._pipeline.skip_submission()
-        else:
-            self._submit_delta(current_round)
+        with self._change.hold_change():
+            self._follow_version()
+            self._controller.finish_round(self._change, step_count, run_on_main(lambda: current_round.epoch_count))
+            if self._is_deferred():
+                self._change.defer_change()
+                self._deferred_step_count += step_count
+                self._pipeline.skip_submission()
+            else:
+                self._submit_delta(current_round)
         for name in sorted(self._versions):  # After the submission, this cannot delay the upload.
             if candidate := self._candidates.poll_candidate():
                 self._evaluate_version(*candidate)
@@ -305,6 +310,7 @@ class RoundLoop:
     def _rehearse_conversations(self) -> None:
         # A correction would hide from _write_delta that the steps have changed nothing.
         if self._rehearsal.has_conversations and self._change.compute_rms():
+            self._follow_version()
             start_time = time.monotonic()
             self._rehearsal.correct_model(self._controller.token_count, self._controller.sizes.change_anneal)
             self._token_count, self._rehearsal_seconds = 0, time.monotonic() - start_time
