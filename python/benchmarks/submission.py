@@ -34,12 +34,22 @@ def main() -> None:
     layout = create_layout(int(sys.argv[1]))
     values, copy = torch.rand(layout.parameter_count), torch.zeros(layout.parameter_count)
     change = AdapterChange(layout.tensors)
+
+    def submit_change(strength: float) -> None:
+        with change.hold_change():
+            change.rebase_change(start)
+            change.compute_rms()
+            if strength:
+                change.shrink_singular_values(strength)
+            write_tensors(result_path, change.take_levels(change.measure_level()))
+
     with tempfile.TemporaryDirectory(dir=sys.argv[2] if len(sys.argv) > 2 else None) as directory:
         result_path = Path(directory, "result")
         stages: dict[str, Callable[[], object]] = {
             "one copy": lambda: copy.copy_(values),
-            "move to a start point": lambda: change.rebase_change(values),
-            "write the delta": lambda: write_tensors(result_path, change.take_levels(change.measure_level())),
+            "move to a start point": lambda: change.rebase_change(start),
+            "move and submit": lambda: submit_change(0),
+            "with shrinkage": lambda: submit_change(1),
         }
         print(f"{layout.parameter_count} parameters, {torch.get_num_threads()} threads")
         for name, run_stage in stages.items():
@@ -47,6 +57,7 @@ def main() -> None:
             for _ in range(REPETITION_COUNT):
                 result_path.unlink(missing_ok=True)
                 layout.load_values(values.uniform_())
+                start = torch.rand(layout.parameter_count)
                 start_time = time.perf_counter()
                 run_stage()
                 durations.append(time.perf_counter() - start_time)

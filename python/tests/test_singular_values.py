@@ -5,7 +5,7 @@ from sparsemerge.training.singular_values import HALVING_RATIO, MAXIMUM_RANK, sh
 
 
 @pytest.mark.parametrize("strength", [1, 0.25, 0])
-@pytest.mark.parametrize("shape", [(32, 128), (128, 32), (1, 40), (8, 8)])
+@pytest.mark.parametrize("shape", [(32, 128), (128, 32), (1, 40), (8, 8), (MAXIMUM_RANK, 300)])
 def test_each_matrix_keeps_its_singular_vectors_at_any_scale(shape, strength):
     torch.manual_seed(1)
     sizes = 1e-9, 1, 1e6

@@ -1,6 +1,7 @@
 """A member's unsubmitted change: the difference of its adapter from reference values on the same devices."""
 
 import contextlib
+import functools
 import itertools
 import math
 from collections.abc import Iterator, Sequence
@@ -34,16 +35,22 @@ class _Chunk:
         self.squared_norm: float | None = None
         self.is_holding = self.is_stale = False
         self.matrix_batches = list_matrix_batches([tensor.shape for tensor in tensors])
-        self._set_reference(torch.cat([tensor.detach().flatten() for tensor in tensors]))
+        self.set_reference(torch.cat([tensor.detach().flatten() for tensor in tensors]))
 
     def follow_device(self) -> "_Chunk":
         """Accelerate can move a model after its first round has begun."""
         if self.reference.device != self.tensors[0].device:
-            self._set_reference(self.reference.to(self.tensors[0].device))
+            self.set_reference(self.reference.to(self.tensors[0].device))
         return self
 
-    def _set_reference(self, values: torch.Tensor) -> None:
-        self.reference, self.parts = values, _unflatten_dense_tensors(values, self.tensors)
+    def set_reference(self, values: torch.Tensor) -> None:
+        self.reference = values
+        vars(self).pop("parts", None)
+
+    @functools.cached_property
+    def parts(self) -> list[torch.Tensor]:
+        """The reference values of each tensor."""
+        return _unflatten_dense_tensors(self.reference, self.tensors)
 
     def compute_change(self) -> torch.Tensor:
         if self.held_change is not None:
@@ -159,13 +166,13 @@ class AdapterChange:
 
     @torch.no_grad()
     def rebase_change(self, start: torch.Tensor) -> None:
-        """Sets the reference to the flat vector `start`, and keeps the change."""
+        """Makes the flat vector `start` the reference, and keeps the change. Later calls can modify `start`."""
         for chunk, values in zip(self._chunks, start.split(self._sizes), strict=True):
             if chunk.is_holding:
                 chunk.compute_squared_norm(chunk.modify_change())  # The change is in the cache now.
             else:
                 torch._foreach_sub_(chunk.tensors, chunk.parts)
-            chunk.reference.copy_(values)
+            chunk.set_reference(values.to(chunk.reference))
             if chunk.deferred is not None:
                 chunk.reference += chunk.deferred
             if not chunk.is_holding:

@@ -27,8 +27,9 @@ def shrink_singular_values(pairs: Iterable[tuple[torch.Tensor, torch.Tensor]], s
             groups[tensor.shape, tensor.device].append((tensor, start))
     for (_, device), group in groups.items():
         tensors, starts = map(list, zip(*group, strict=True))
-        values = torch.stack(starts).to(device)
-        changes = torch.stack(tensors).to(values).sub_(values)
+        with torch.autocast(device.type, enabled=False):  # It refuses to stack tensors of another 16-bit dtype.
+            values = torch.stack(starts).to(device)
+            changes = torch.stack(tensors).to(values).sub_(values)
         shrink_matrices([changes], strength)
         torch._foreach_copy_(tensors, list(values.add_(changes)))
 
