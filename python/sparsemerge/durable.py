@@ -1,7 +1,10 @@
-"""Writes files that survive a crash or a power loss."""
+"""Writes files that survive a crash or, with the functions that sync them, a power loss."""
 
+import json
 import os
 from pathlib import Path
+
+SECTOR_SIZE = 512
 
 
 def replace_file(path: Path, content: bytes) -> None:
@@ -14,6 +17,17 @@ def replace_file(path: Path, content: bytes) -> None:
         os.fsync(file.fileno())
     temporary_path.replace(path)
     sync_path(path.parent)
+
+
+def overwrite_json(path: Path, fields: dict[str, object]) -> None:
+    """Updates a small file that only its owner can read, in one write, which a killed process cannot interrupt.
+
+    It is not synced. Padding keeps its size constant, which spares the file system the allocation of a block and the
+    early write-back that follow a truncation or a replacement.
+    """
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+    with os.fdopen(descriptor, "wb") as file:
+        file.write(json.dumps(fields).encode().ljust(max(SECTOR_SIZE, os.fstat(descriptor).st_size)))
 
 
 def sync_path(path: Path) -> None:

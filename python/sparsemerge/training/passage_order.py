@@ -12,6 +12,7 @@ from typing import Any
 import filelock
 
 from sparsemerge.documents.corpus import Corpus
+from sparsemerge.durable import overwrite_json
 from sparsemerge.training.settings import list_record_kinds
 
 FORMAT_VERSION = 1
@@ -79,6 +80,5 @@ class PositionCheckpoint:
         end = self._position_path.read_bytes().hex()
         previous_delta = [status.get("run_id"), status["accepted_sequence"]]
         fields = {"format_version": FORMAT_VERSION, "previous_delta": previous_delta, "start": self._start, "end": end}
-        self._path.touch(0o600)
-        self._path.write_text(json.dumps(fields))
+        overwrite_json(self._path, fields)
         self._start = end

@@ -6,6 +6,7 @@ import json
 from collections.abc import Iterator
 from pathlib import Path
 
+from sparsemerge.durable import overwrite_json
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.run_directory import EXPERIMENTS_NAME
 from sparsemerge.training.processes import get_rank
@@ -105,10 +106,7 @@ class RunRecord:
     def write_file(self, directory: Path) -> None:
         """Replaces the directory's record. Only the main process writes."""
         if get_rank() == 0:
-            path = directory / f"{FILE_NAME}.new"
-            path.touch(0o600)
-            path.write_text(json.dumps(dataclasses.asdict(self)))
-            path.replace(directory / FILE_NAME)
+            overwrite_json(directory / FILE_NAME, vars(self))
 
 
 def iterate_member_records(member_directory: Path) -> Iterator[tuple[Path, RunRecord]]:
