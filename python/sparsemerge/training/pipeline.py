@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import logging
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import CancelledError, Future
@@ -52,7 +53,7 @@ class Pipeline:
         self._needs_version = needs_version
         self._end_time = time.monotonic() + task.training_seconds
         self._prefetcher: Prefetcher | None = None
-        self._acceptance: Future[bool] | None = None
+        self._submission_end: threading.Event | None = None
         self._next_task: Future[tuple[Task, float, bool]] = Future()
         self._is_closed = False
 
@@ -65,8 +66,8 @@ class Pipeline:
             self._prefetcher.stop_fetching()
         # A long poll outlasts the context. It must not retain the model through the callback or a stored traceback.
         self._prefetcher, self._needs_version = None, lambda _: False
-        if self._acceptance and exception_type is not KeyboardInterrupt:
-            concurrent.futures.wait([self._acceptance], CLOSE_TIMEOUT_SECONDS)
+        if self._submission_end and exception_type is not KeyboardInterrupt:
+            self._submission_end.wait(CLOSE_TIMEOUT_SECONDS)
         self._is_closed = True
 
     def get_remaining_seconds(self) -> float:
@@ -111,8 +112,15 @@ class Pipeline:
             logger.info("round %d: trained %d steps%s", task.round, fields["step_count"], counters)
             return True
 
-        self._acceptance = acceptance = run_in_background(send_delta)
-        self._next_task = run_in_background(lambda: self._wait_for_task(task if acceptance.result() else None))
+        def send_and_wait() -> tuple[Task, float, bool]:
+            try:
+                is_accepted = send_delta()
+            finally:
+                submission_end.set()
+            return self._wait_for_task(task if is_accepted else None)
+
+        self._submission_end = submission_end = threading.Event()
+        self._next_task = run_in_background(send_and_wait)
 
     def skip_submission(self) -> None:
         """Starts to await the next task, whose delta will include the change of this one."""
@@ -141,9 +149,10 @@ class Pipeline:
         def get_outcome() -> tuple[Task, float, bool] | None:
             if not (is_required or self._next_task.done()):
                 return None
-            with show_downloads(self._agent.get_connection().client):
-                while concurrent.futures.wait([self._next_task], MONITOR_POLL_SECONDS).not_done:
-                    self._agent.resolve_change()
+            if not self._next_task.done():  # On a terminal, show_downloads starts a thread.
+                with show_downloads(self._agent.get_connection().client):
+                    while concurrent.futures.wait([self._next_task], MONITOR_POLL_SECONDS).not_done:
+                        self._agent.resolve_change()
             with contextlib.suppress(_ContractChangeError):
                 return self._next_task.result()
             assert self._agent.monitor

@@ -7,7 +7,7 @@ import json
 import logging
 import operator
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import torch
@@ -160,28 +160,37 @@ class ModelMonitor:
 
     def __init__(self, model: PeftModel, layout: AdapterLayout) -> None:
         self._model, self._layout = model, layout
-        self._flags: list[tuple[object, str, bool]] = []
-        # Live views of each module's submodules and parameters, and their content at the last check.
-        self._views: list[Iterable[object]] = []
+        self._flag_owners: list[object] = []
+        self._flag_names: list[str] = []
+        # The flags, and the content of each module's tables of submodules and parameters, at the last check.
+        self._flags: list[object] = []
+        self._tables: list[dict[str, Any]] = []
         self._children: list[object] = []
 
     def check_model(self) -> None:
         """Raises SparsemergeError as check_trainable_tensors and check_running_statistics do."""
-        pairs = itertools.zip_longest(itertools.chain(*self._views), self._children)
-        has_same_children = self._views and all(itertools.starmap(operator.is_, pairs))
-        if has_same_children and all(getattr(owner, name) == value for owner, name, value in self._flags):
+        children = self._list_children()
+        has_same_children = len(children) == len(self._children) and all(map(operator.is_, children, self._children))
+        if self._tables and has_same_children and self._list_flags() == self._flags:
             return
         check_trainable_tensors(self._model, self._layout)
         check_running_statistics(self._model)
-        self._flags = [(item, "requires_grad", item.requires_grad) for item in self._model.parameters()]
+        flags: list[tuple[object, str]] = [(item, "requires_grad") for item in self._model.parameters()]
         modules = list(self._model.modules())
-        self._views = [table.values() for module in modules for table in (module._modules, module._parameters)]
-        self._children = list(itertools.chain(*self._views))
         for module in modules:
             if isinstance(module, BaseTunerLayer):
-                self._flags += [(module, name, getattr(module, name)) for name in ("merged", "disable_adapters")]
+                flags += [(module, name) for name in ("merged", "disable_adapters")]
             if hasattr(module, "track_running_stats"):
-                self._flags += [(module, name, getattr(module, name)) for name in ("training", "track_running_stats")]
+                flags += [(module, name) for name in ("training", "track_running_stats")]
+        self._flag_owners, self._flag_names = [owner for owner, _ in flags], [name for _, name in flags]
+        self._tables = [table for module in modules for table in (module._modules, module._parameters)]
+        self._flags, self._children = self._list_flags(), self._list_children()
+
+    def _list_flags(self) -> list[object]:
+        return list(map(getattr, self._flag_owners, self._flag_names))
+
+    def _list_children(self) -> list[object]:
+        return list(itertools.chain.from_iterable(map(dict.values, filter(None, self._tables))))
 
 
 def watch_labels(model: PeftModel, objective: str | None) -> RemovableHandle:
