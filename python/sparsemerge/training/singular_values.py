@@ -61,7 +61,7 @@ def list_matrix_batches(shapes: Sequence[torch.Size]) -> list[tuple[tuple[int, .
     for shape, end in zip(shapes, itertools.accumulate(shape.numel() for shape in shapes), strict=True):
         if is_shrinkable(shape):
             offsets[shape].append(end - shape.numel())
-    batches = []
+    batches: list[tuple[tuple[int, ...], tuple[int, ...], int]] = []
     for shape, items in offsets.items():
         for period in range(1, len(items) + 1):  # It is usually the number of such tensors in one layer.
             if len(strides := {second - first for first, second in zip(items, items[period:], strict=False)}) <= 1:
