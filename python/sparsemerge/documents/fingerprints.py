@@ -52,7 +52,7 @@ def compute_fingerprints(record: dict[str, Any], key: bytes, is_excluded: bool =
     if "\\" in text:
         decoded_minima = _winnow_shingles(hash_shingles(_decode_escapes(text), numpy.uint64))
         minima = decoded_minima if is_excluded else numpy.append(minima, decoded_minima)
-    sample = minima[numpy.sort(numpy.unique(minima, return_index=True)[1])].astype("<u8").tobytes()
+    sample = _remove_duplicates(minima).astype("<u8").tobytes()
     messages = [b"digest" + shingles.astype("<u8").tobytes(), *(sample[i : i + 8] for i in range(0, len(sample), 8))]
     keyed_hash, digests = hashlib.blake2b(key=key, digest_size=8), []
     for message in messages:
@@ -75,12 +75,17 @@ def compute_group_key(group: str) -> int:
 def join_fingerprints(group_key: int, records: Sequence[Fingerprints]) -> Fingerprints:
     """Returns those of the contract that consists of `records`. `group_key` takes the place of the digest."""
     sample = numpy.concatenate([numpy.empty(0, FINGERPRINT_TYPE), *(record[1:] for record in records)])
-    return numpy.append(group_key, sample[numpy.sort(numpy.unique(sample, return_index=True)[1])])
+    return numpy.append(group_key, _remove_duplicates(sample))
 
 
 def decode_fingerprints(content: bytes) -> Fingerprints:
     """Is the inverse of `tobytes`."""
     return numpy.frombuffer(content, FINGERPRINT_TYPE)
+
+
+def _remove_duplicates(values: NDArray[Any]) -> NDArray[Any]:
+    """Keeps the first of equal values, and the order."""
+    return values[numpy.sort(numpy.unique(values, return_index=True)[1])]
 
 
 def _winnow_shingles(shingles: NDArray[numpy.uint64]) -> NDArray[numpy.uint64]:

@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import itertools
 import logging
+import mmap
 import multiprocessing
 import multiprocessing.connection
 import pickle
@@ -29,8 +30,11 @@ from sparsemerge.redaction.record_contexts import attach_contexts
 logger = logging.getLogger(__name__)
 
 # These limit the results that wait for an earlier file.
-FILES_PER_PROCESS, MAXIMUM_BUFFERED_BYTES = 32, 256 << 20
+FILES_PER_PROCESS, MAXIMUM_BUFFERED_BYTES = 128, 256 << 20
+# A request has several files, because it costs as much as a short one. The reader returns the rest after this time.
+MAXIMUM_REQUEST_FILE_COUNT, REQUEST_SECONDS = 64, 0.05
 FILE_TIMEOUT_SECONDS, REPLY_TIMEOUT_SECONDS, POLL_INTERVAL_SECONDS = 600, 60, 1
+MINIMUM_POLL_INTERVAL_SECONDS = 0.001
 # Each member of a larger archive is a job of its own.
 MAXIMUM_JOB_ARCHIVE_BYTES = 1 << 20
 RECORD_BATCH_SIZE = 16
@@ -70,7 +74,6 @@ class _Job:
 
     source: Source
     result: bytes | None = None
-    elapsed_seconds: float = 0
     has_crashed: bool = False
 
     def set_failure(self, detail: str) -> None:
@@ -81,6 +84,8 @@ class _Reader:
     """A forked process that reads one file at a time. It has its own pipes, so its death blocks no other process."""
 
     def __init__(self, read: Callable[[Source], Iterable[Any]]) -> None:
+        self.elapsed_seconds = 0.0  # Of the current request.
+        self._job_index = mmap.mmap(-1, 1)  # The process shares it, so that a crash is attributed to its file.
         requests, self.requests = multiprocessing.Pipe(duplex=False)
         own_socket, other_socket = socket.socketpair()
         own_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", REPLY_TIMEOUT_SECONDS, 0))
@@ -88,18 +93,36 @@ class _Reader:
             multiprocessing.connection.Connection(item.detach()) for item in (own_socket, other_socket)
         )
 
+        def read_sources(sources: list[Source]) -> Iterator[bytes]:
+            end_time = time.monotonic() + REQUEST_SECONDS
+            for index, source in enumerate(sources):
+                self._job_index[0] = index
+                yield pickle.dumps(list(read(source)))
+                if time.monotonic() > end_time:
+                    return
+
         def serve_requests() -> None:
             initialize_process()
             while True:
-                results.send_bytes(pickle.dumps(list(read(requests.recv()))))
+                results.send(list(read_sources(requests.recv())))
 
         with requests, results:
             self._process = multiprocessing.get_context("fork").Process(target=serve_requests, daemon=True)
             self._process.start()
 
-    def receive_result(self) -> bytes:
+    def send_request(self, sources: list[Source]) -> None:
+        self.elapsed_seconds = self._job_index[0] = 0
+        with contextlib.suppress(BrokenPipeError):  # receive_results detects the exit.
+            self.requests.send(sources)
+
+    def receive_results(self) -> list[bytes]:
         """Raises EOFError or OSError if the reader has exited, or is suspended in the middle of its reply."""
-        return self.results.recv_bytes()
+        results: list[bytes] = self.results.recv()
+        return results
+
+    def get_job_index(self) -> int:
+        """Returns the index of the last source of the request that the process has begun to read."""
+        return self._job_index[0]
 
     def kill_process(self) -> None:
         self._process.kill()
@@ -109,20 +132,25 @@ class _Reader:
 
 
 class _ReaderPool:
-    """Forks readers on demand, and replaces those that crash or exceed FILE_TIMEOUT_SECONDS."""
+    """Forks readers on demand, and replaces those that crash or exceed FILE_TIMEOUT_SECONDS.
+
+    Attributes:
+        returned_jobs: Those of earlier requests that were not read, and must be started again.
+        request_size: The number of files that the next request should have.
+    """
 
     def __init__(self, read: Callable[[Source], Iterable[Any]]) -> None:
         self._read = read
         self._idle_readers: list[_Reader] = []
-        self.running_jobs: dict[_Reader, _Job] = {}
+        self.running_jobs: dict[_Reader, list[_Job]] = {}
+        self.returned_jobs, self.request_size = collections.deque[_Job](), 1
 
-    def start_job(self, job: _Job) -> None:
-        while job.has_crashed and self._idle_readers:  # These may have been killed too, and they hold memory.
+    def start_jobs(self, jobs: list[_Job]) -> None:
+        while jobs[0].has_crashed and self._idle_readers:  # These may have been killed too, and they hold memory.
             self._idle_readers.pop().kill_process()
         reader = self._idle_readers.pop() if self._idle_readers else _Reader(self._read)
-        self.running_jobs[reader] = job
-        with contextlib.suppress(BrokenPipeError):  # collect_results detects the exit.
-            reader.requests.send(job.source)
+        self.running_jobs[reader] = jobs
+        reader.send_request([job.source for job in jobs])
 
     def collect_results(self, timeout_seconds: float) -> int:
         """Updates the jobs that end within `timeout_seconds`, and returns the size of their results in bytes."""
@@ -130,26 +158,34 @@ class _ReaderPool:
         ready = multiprocessing.connection.wait([reader.results for reader in self.running_jobs], timeout_seconds)
         # The time during which the whole scan is suspended does not count.
         elapsed_seconds = min(time.monotonic() - start_time, timeout_seconds)
-        for reader, job in list(self.running_jobs.items()):
-            job.elapsed_seconds += elapsed_seconds
+        for reader, jobs in list(self.running_jobs.items()):
+            reader.elapsed_seconds += elapsed_seconds
             if reader.results in ready:
-                try:
-                    job.result = reader.receive_result()
-                    job.source = dataclasses.replace(job.source, content=b"")
-                    self._idle_readers.append(reader)
-                except (EOFError, OSError):
-                    reader.kill_process()
-                    if job.has_crashed:
-                        job.set_failure("its parser crashed or ran out of memory")
-                    job.has_crashed = True
-            elif job.elapsed_seconds > FILE_TIMEOUT_SECONDS:
+                self._receive_results(reader, jobs)
+            elif reader.elapsed_seconds > FILE_TIMEOUT_SECONDS:
                 reader.kill_process()
-                job.set_failure(f"reading it took more than {FILE_TIMEOUT_SECONDS} s; split it")
+                jobs[reader.get_job_index()].set_failure(f"reading it took more than {FILE_TIMEOUT_SECONDS} s; split it")
             else:
                 continue
             del self.running_jobs[reader]
-            byte_count += len(job.result or b"")
+            self.returned_jobs += (job for job in jobs if job.result is None and not job.has_crashed)
+            byte_count += sum(len(job.result or b"") for job in jobs)
         return byte_count
+
+    def _receive_results(self, reader: _Reader, jobs: list[_Job]) -> None:
+        try:
+            results = reader.receive_results()
+        except (EOFError, OSError):
+            reader.kill_process()
+            if (job := jobs[reader.get_job_index()]).has_crashed:
+                job.set_failure("its parser crashed or ran out of memory")
+            job.has_crashed = True
+            return
+        for job, result in zip(jobs, results, strict=False):
+            job.source, job.result = Source(job.source.path), result  # It frees the content.
+        self._idle_readers.append(reader)
+        size = self.request_size + 1 if len(results) == len(jobs) else len(results)
+        self.request_size = min(size, MAXIMUM_REQUEST_FILE_COUNT)
 
     def close(self) -> None:
         for reader in [*self.running_jobs, *self._idle_readers]:
@@ -167,7 +203,7 @@ def read_files(
 
     With `needs_contexts`, the records pass through attach_contexts.
     """
-    process_count, iterator, buffered_bytes = count_cores(), iter(items), 0
+    process_count, iterator, buffered_bytes, poll_time = count_cores(), iter(items), 0, 0.0
     pending = collections.deque[_Job | Path | Problem]()
 
     def read_contracts(source: Source, is_streamed: bool) -> Iterator[Contract | Problem]:
@@ -209,6 +245,20 @@ def read_files(
             yield from results
             progress.record_count(count := count + 1)
 
+    def take_jobs(pool: _ReaderPool, may_add: bool) -> list[_Job]:
+        """Returns those of one request. A source that is in memory ends it."""
+        jobs = [pool.returned_jobs.popleft() for _ in range(min(pool.request_size, len(pool.returned_jobs)))]
+        free_count = min(pool.request_size - len(jobs), FILES_PER_PROCESS * process_count - len(pending))
+        for item in itertools.islice(iterator, free_count * may_add):
+            if isinstance(item, Problem) or (isinstance(item, Path) and _is_streamed(item)):
+                pending.append(item)
+                continue
+            pending.append(job := _Job(Source(item) if isinstance(item, Path) else item))
+            jobs.append(job)
+            if isinstance(item, Source):
+                break
+        return jobs
+
     with contextlib.closing(_ReaderPool(read_source)) as pool:
         while True:
             first = pending[0] if pending else None
@@ -216,20 +266,16 @@ def read_files(
             if isinstance(first, _Job) and is_waiting and first.has_crashed:
                 if not pool.running_jobs:  # Another file may have exhausted the memory.
                     logger.warning("a parser crashed; reading %r again, alone", first.source.location)
-                    pool.start_job(first)
-            elif buffered_bytes < MAXIMUM_BUFFERED_BYTES:
-                free_count = min(
-                    process_count - len(pool.running_jobs), FILES_PER_PROCESS * process_count - len(pending)
-                )
-                for item in itertools.islice(iterator, free_count):
-                    if isinstance(item, Problem) or (isinstance(item, Path) and _is_streamed(item)):
-                        pending.append(item)
-                    else:
-                        pending.append(job := _Job(Source(item) if isinstance(item, Path) else item))
-                        pool.start_job(job)
+                    pool.start_jobs([first])
+            else:
+                for _ in range(process_count - len(pool.running_jobs)):
+                    if jobs := take_jobs(pool, buffered_bytes < MAXIMUM_BUFFERED_BYTES):
+                        pool.start_jobs(jobs)
             if not pending:
                 return
-            buffered_bytes += pool.collect_results(POLL_INTERVAL_SECONDS if is_waiting else 0)
+            if is_waiting or time.monotonic() > poll_time:
+                buffered_bytes += pool.collect_results(POLL_INTERVAL_SECONDS if is_waiting else 0)
+                poll_time = time.monotonic() + MINIMUM_POLL_INTERVAL_SECONDS
             match pending[0]:
                 case Problem() as problem:
                     yield Path(problem.location), [problem]
