@@ -112,6 +112,17 @@ def test_blocked_reader_has_a_timeout(tmp_path, monkeypatch):
     assert read_names(tmp_path, ["a.pdf"]) == ["reading it took more than 1 s; split it"]
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_failure_in_a_request_with_several_files_affects_only_its_file(tmp_path, monkeypatch, signal_number):
+    monkeypatch.setitem(EXTRACTORS, ".pdf", lambda content, path: os.kill(os.getpid(), signal_number))
+    monkeypatch.setattr(parallel_reading, "count_cores", lambda: 1)
+    monkeypatch.setattr(parallel_reading, "FILE_TIMEOUT_SECONDS", 3)
+    names = [f"{index}.{'pdf' if index == 30 else 'txt'}" for index in range(60)]
+    results = read_names(tmp_path, names)
+    assert results.pop(30).startswith("its parser crashed" if signal_number == signal.SIGKILL else "reading it took")
+    assert results == names[:30] + names[31:]
+
+
 def test_results_keep_their_order_when_the_buffer_is_full(tmp_path, monkeypatch):
     monkeypatch.setattr(parallel_reading, "MAXIMUM_BUFFERED_BYTES", 1)
     names = [f"{index}.txt" for index in range(200)]
