@@ -194,7 +194,7 @@ def _read_document(source: Source) -> Iterator[Contract | Problem]:
 
 def _normalize_text(text: str) -> str:
     lines = io.StringIO(text.replace("\N{NO-BREAK SPACE}", " "), newline=None)
-    return unicodedata.normalize("NFC", "\n".join(line.rstrip() for line in lines)).strip()
+    return unicodedata.normalize("NFC", "\n".join(map(str.rstrip, lines))).strip()
 
 
 def _check_contract(location: str, contract: Contract) -> Contract | Problem:
@@ -210,12 +210,13 @@ def _check_contract(location: str, contract: Contract) -> Contract | Problem:
 
 def _read_records(source: Source) -> Iterator[Contract | Problem]:
     version = None if source.member_names else _get_version(source)
+    file_location = source.location
     row, get_approval = None, functools.cache(lambda: _create_file_approval(source, version))
     for row in iterate_rows(source):
         if isinstance(row, Problem):
             yield row
             continue
-        location, cells = f"{source.location}:{row.number}", row.cells
+        location, cells = f"{file_location}:{row.number}", row.cells
         all_cells = row.alternative_cells + (() if isinstance(cells, str) else cells)
         fields = (*source.fields, *(cell for cell in all_cells if cell[0] not in TRAINED_FIELDS))
         if isinstance(cells, str):
@@ -228,10 +229,8 @@ def _read_records(source: Source) -> Iterator[Contract | Problem]:
             keys = (key for key in ("id", "type", "label") if not is_missing(record.get(key)))
             names = {key: _format_name(record[key]) for key in keys}
             identifier, kind = names.get("id") or location, names.get("type", "")
-            contract = Contract(
-                text, identifier, kind, names.get("label"), objective, _format_group(record.get("contract"))
-            )
-            contract = dataclasses.replace(contract, file_approval=get_approval(), fields=fields, is_record=True)
+            values = text, identifier, kind, names.get("label"), objective, _format_group(record.get("contract"))
+            contract = Contract(*values, file_approval=get_approval(), fields=fields, is_record=True)
             yield _check_contract(location, contract)
         except UnicodeError:
             yield Problem(location, "unreadable", "it has invalid bytes; save the file as UTF-8", fields=fields)
@@ -242,9 +241,10 @@ def _read_records(source: Source) -> Iterator[Contract | Problem]:
 
 
 def _count_characters(value: object) -> int:
-    if isinstance(value, dict | list):
-        return sum(map(_count_characters, value.values() if isinstance(value, dict) else value))
-    return len(value) if isinstance(value, str) else 0
+    if isinstance(value, str):
+        return len(value)
+    items = value.values() if isinstance(value, dict) else value if isinstance(value, list) else ()
+    return sum(map(_count_characters, items))
 
 
 def _format_name(value: object) -> str:

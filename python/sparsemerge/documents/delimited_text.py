@@ -284,8 +284,9 @@ def _fits_dialect(open_text: TextOpener, header: _Header, dialect: dict[str, Any
 
 def _check_widths(open_text: TextOpener, header: _Header, dialect: dict[str, Any]) -> bool:
     """Reports whether all rows have the width of `header`. Raises csv.Error for invalid quoting."""
-    rows = _iterate_rows(open_text, header, dialect)
-    return all(header.has_width(row) or not _list_filled_cells(row) for row, _ in rows)
+    with open_text() as file:
+        rows, width = _create_reader(_iterate_lines(file, header), dialect), len(header.cells)
+        return all(len(row) == width or header.has_width(row) or not _list_filled_cells(row) for row in rows)
 
 
 def _iterate_rows(
@@ -293,18 +294,26 @@ def _iterate_rows(
 ) -> Iterator[tuple[list[str], list[str]]]:
     """Yields the cells and the lines of each row below `header`."""
     with open_text() as file:
-        lines, copies = itertools.tee(itertools.islice(_remove_marks(file), header.line_count, None))
-        texts = lines if dialect.get("doublequote", True) else (SPARK_ESCAPE.sub(r"\1\1\2", line) for line in lines)
-        options: dict[str, Any] = {**dialect, "doublequote": True}
-        reader, line_count = csv.reader(texts, strict=True, **options), 0
+        lines, copies = itertools.tee(_iterate_lines(file, header))
+        reader, line_count = _create_reader(lines, dialect), 0
         for row in reader:
             yield row, list(itertools.islice(copies, reader.line_num - line_count))
             line_count = reader.line_num
 
 
+def _iterate_lines(file: IO[str], header: _Header) -> Iterator[str]:
+    return itertools.islice(_remove_marks(file), header.line_count, None)
+
+
+def _create_reader(lines: Iterator[str], dialect: dict[str, Any]) -> Any:
+    texts = lines if dialect.get("doublequote", True) else (SPARK_ESCAPE.sub(r"\1\1\2", line) for line in lines)
+    options: dict[str, Any] = {**dialect, "doublequote": True}
+    return csv.reader(texts, strict=True, **options)
+
+
 def _remove_marks(lines: Iterable[str]) -> Iterator[str]:
     """Each of several concatenated files can begin with a byte order mark."""
-    return (line.lstrip("\N{BYTE ORDER MARK}") for line in lines)
+    return map(str.lstrip, lines, itertools.repeat("\N{BYTE ORDER MARK}"))
 
 
 def _has_prose(row: list[str]) -> bool:
