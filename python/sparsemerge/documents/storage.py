@@ -4,9 +4,11 @@ The status of an object comes from the last listing of its root, because a reque
 """
 
 import collections
+import datetime
 import errno
 import functools
 import hashlib
+import io
 import logging
 import os
 import re
@@ -172,7 +174,13 @@ def open_file(path: Path) -> IO[bytes]:
     """Returns a seekable file. For an object, it fails if that is replaced while it is read."""
     if not is_remote(path):
         return path.open("rb")
-    file: IO[bytes] = _create_file_system(os.getpid()).open(format_location(path), "rb", block_size=BLOCK_BYTES)
+    file_system, location = _create_file_system(os.getpid()), format_location(path)
+    # One request reads one version, so no other must ask for that version first. The object may have grown.
+    if 0 < get_status(path).st_size < BLOCK_BYTES:
+        content = file_system.cat_file(location, start=0, end=BLOCK_BYTES)
+        if len(content) < BLOCK_BYTES:
+            return io.BytesIO(content)
+    file: IO[bytes] = file_system.open(location, "rb", block_size=BLOCK_BYTES)
     return file
 
 
@@ -191,9 +199,20 @@ def _create_file_system(process_id: int) -> Any:
     """
     try:
         import s3fs
+        from aiobotocore.session import AioSession
+        from botocore.utils import parse_timestamp
     except ModuleNotFoundError:
         raise SparsemergeError('s3:// needs s3fs; run `pip install "sparsemerge[s3]"`') from None
-    return s3fs.S3FileSystem(use_listings_cache=False, skip_instance_cache=True)
+
+    def parse_time(text: Any) -> Any:
+        """botocore's parser would take half of a listing's time. Headers have another format."""
+        try:
+            return datetime.datetime.fromisoformat(text)
+        except (TypeError, ValueError):
+            return parse_timestamp(text)
+
+    (session := AioSession()).get_component("response_parser_factory").set_parser_defaults(timestamp_parser=parse_time)
+    return s3fs.S3FileSystem(session=session, use_listings_cache=False, skip_instance_cache=True)
 
 
 def _iterate_objects(prefix: str, **parameters: object) -> Iterator[tuple[str, dict[str, Any]]]:
