@@ -58,6 +58,7 @@ def test_running_trainer_discards_withdrawn_contracts(consortium, adapter_direct
     wait_for_training("read 119 contracts", 1, 1)
     (directory / "exclusions.txt").write_text(excluded_path.name)
     wait_for_training("read 118 contracts", 1, 2)
+    assert consortium.read_log("firm").count("INFO loading ") == 1
     consortium.run_command("run", "stop")
     assert trainer.wait(TIMEOUT_SECONDS) == 0
 

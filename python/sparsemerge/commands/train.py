@@ -163,13 +163,14 @@ def _train_in_runs(arguments: argparse.Namespace, barrier: SendBarrier) -> None:
     from sparsemerge.training import processes
     from sparsemerge.training.contract_training import train_on_corpus
     from sparsemerge.training.language_model import ModelOptions
+    from sparsemerge.training.trainer_cache import TrainerCache
 
     # Only the main process has a selection and a monitor.
     selections: list[RunSelection] = []
     monitors: list[CorpusMonitor] = []
     run_id = ""
 
-    def train_until_withdrawal(member: Member, run: Run) -> bool:
+    def train_until_withdrawal(member: Member, run: Run, trainer_cache: TrainerCache) -> bool:
         """Returns whether `run` has finished."""
         with (
             contextlib.suppress(ContractWithdrawnError),
@@ -186,6 +187,7 @@ def _train_in_runs(arguments: argparse.Namespace, barrier: SendBarrier) -> None:
                 arguments.gradient_accumulation_steps,
                 arguments.epsilon,
                 arguments.distinct_contracts,
+                trainer_cache,
             )
             return True
         return False
@@ -210,10 +212,10 @@ def _train_in_runs(arguments: argparse.Namespace, barrier: SendBarrier) -> None:
                 return
             if run.run_id != run_id and not adds_files:
                 raise RunReplacedBeforeTrainingError
-            run_id = run.run_id
+            run_id, trainer_cache = run.run_id, TrainerCache()
             try:
-                while not train_until_withdrawal(member, run):
-                    gc.collect()
+                while not train_until_withdrawal(member, run, trainer_cache):
+                    gc.collect()  # It closes the rounds, which hold the model.
                     member.announce_preparation()
                     processes.run_on_main(lambda: monitors[0].end_scan())
             except BudgetExhaustedError:  # The member expects this run's result even without a step.

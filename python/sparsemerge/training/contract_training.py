@@ -35,6 +35,7 @@ from sparsemerge.training.result_directory import STAGING_NAME, install_adapter
 from sparsemerge.training.run_record import RunRecord
 from sparsemerge.training.settings import RECORD_KINDS, TrainerSettings, list_record_kinds
 from sparsemerge.training.shared_agent import ContractMonitor
+from sparsemerge.training.trainer_cache import TrainerCache
 
 logger = logging.getLogger(__name__)
 
@@ -59,6 +60,7 @@ def train_on_corpus(
     accumulation_steps: int = 1,
     epsilon: float | None = None,
     are_distinct: bool = False,
+    trainer_cache: TrainerCache | None = None,
 ) -> None:
     """Trains until `run` finishes, and saves its result in the run's directory unless that is undecided.
 
@@ -72,7 +74,8 @@ def train_on_corpus(
         raise RunReplacedBeforeTrainingError
     objective, batch_size = settings.objective or "text", batch_size or settings.batch_size
     _check_corpus(corpus, objective, run.contract_count)
-    trainer, tokenizer = load_trainer(config, dataclasses.replace(settings, batch_size=batch_size), options)
+    load = functools.partial(load_trainer, config, dataclasses.replace(settings, batch_size=batch_size), options)
+    trainer, tokenizer = trainer_cache.get_trainer(load) if trainer_cache else load()
     encoder = ExampleEncoder(tokenizer, settings.sequence_length)
     position_path = corpus.path.parent / f"{objective}.position"
     checkpoint = PositionCheckpoint(position_path)
