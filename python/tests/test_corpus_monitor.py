@@ -60,11 +60,11 @@ def test_stop_signal_does_not_wait_for_a_blocked_check(arguments, monkeypatch):
 
     def interrupt_trainer():
         with monitor_corpus(arguments, SendBarrier(arguments.directory), None):
+            monkeypatch.setattr(Corpus, "iterate_file_checks", check_files)
             is_blocked.wait()
             raise KeyboardInterrupt
 
     is_blocked, is_released = threading.Event(), threading.Event()
-    monkeypatch.setattr(Corpus, "iterate_file_checks", check_files)
     with pytest.raises(KeyboardInterrupt):
         interrupt_trainer()
     assert is_blocked.is_set()

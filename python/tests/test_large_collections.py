@@ -2,17 +2,19 @@
 
 import contextlib
 import os
+import random
 import shutil
 import signal
 import threading
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from scan_arguments import create_arguments
 from test_blocked_mount import is_blocked, wait_until
 from test_corpus import list_texts
-from test_excluded_text import SECRET, write_text
-from test_exclusions import EXCLUSIONS_PATH, PUBLIC, create_link, enter_directory, write_files
+from test_excluded_text import SECRET, generate_secret, write_records, write_text
+from test_exclusions import EXCLUSIONS_PATH, PUBLIC, create_link, enter_directory, scan_texts, write_files
 from test_tables import run_review
 
 from sparsemerge.agent.send_barrier import CHECK_REQUEST_FILE_NAME, SendBarrier
@@ -20,7 +22,10 @@ from sparsemerge.commands import corpus_monitor
 from sparsemerge.commands.corpus_sweeper import CorpusSweeper
 from sparsemerge.documents import access_thread, storage
 from sparsemerge.documents.access_thread import map_accesses
+from sparsemerge.documents.change_finder import Findings
+from sparsemerge.documents.corpus import Corpus
 from sparsemerge.documents.passage_log import TrainingCorpus
+from sparsemerge.documents.selection import Selection
 from sparsemerge.errors import ContractWithdrawnError
 
 __all__ = ["enter_directory"]
@@ -89,6 +94,109 @@ def test_change_of_a_recently_read_file_is_noticed_without_a_submission_or_a_pas
         wait_until(lambda: monitor._sweeper.take_findings().changed_paths == {bytes(Path(path).absolute())})
 
 
+@pytest.mark.parametrize("change", ["deletion", "save", "deletion of a directory", "move of a directory"])
+def test_change_in_a_large_directory_is_noticed_without_a_pass_over_all_files(change, monkeypatch):
+    def repeat_directory_sweep(sweeper, process, name, run_step):
+        def record_step(process):
+            findings = run_step(process)
+            has_pass.set()
+            return findings
+
+        if name == "large directories":
+            repeat_sweep(sweeper, process, name, record_step)
+
+    repeat_sweep, has_pass = CorpusSweeper._repeat_sweep, threading.Event()
+    monkeypatch.setattr(CorpusSweeper, "_repeat_sweep", repeat_directory_sweep)
+    # These names sort around those below data/Share/1.
+    write_files(*(paths := ["data/Share/1.txt", "data/Share/1/b.txt", "data/Share/1/c/a.txt", "data/Share/10.txt"]))
+    with start_monitor() as monitor:
+        wait_until(has_pass.is_set)
+        if change == "deletion":
+            Path(paths[3]).unlink()
+        elif change == "save":
+            write_text(paths[3], "edited")
+        else:
+            Path("data/Share/1").rename("moved" if change.startswith("deletion") else "data/moved")
+        wait_for_withdrawal(monitor)
+        withdrawn_texts = {PATHS[1], *paths[1:3]} if "directory" in change else {paths[3]}
+        assert list_texts(monitor._corpus) - {"edited"} == PUBLIC | {*PATHS, *paths} - withdrawn_texts
+
+
+def test_new_pattern_scans_only_the_files_that_it_covers_and_those_that_have_changed(monkeypatch):
+    def record_scan(corpus, roots, lines, file_keys, paths=None):
+        scanned_paths.append(paths and {os.path.relpath(os.fsdecode(path)) for path in paths})
+        return scan_files(corpus, roots, lines, file_keys, paths)
+
+    monkeypatch.setattr(CorpusSweeper, "_repeat_sweep", lambda *arguments: None)
+    scanned_paths, scan_files = [], Corpus.scan_files
+    with start_monitor() as monitor:
+        monkeypatch.setattr(Corpus, "scan_files", record_scan)
+        Path(PATHS[1]).unlink()
+        EXCLUSIONS_PATH.write_text("Litigation\nShare/0\n")
+        wait_for_withdrawal(monitor)
+        assert list_texts(monitor._corpus) == PUBLIC | set(PATHS[2:])
+        assert not monitor.find_change() and not is_blocked()
+    assert scanned_paths == [{"data/Litigation", "data/Share/0", *PATHS[:2]}]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_new_patterns_withhold_in_a_running_trainer_what_a_complete_scan_does(seed, monkeypatch):
+    def choose_path(suffix):
+        directory = Path("data", *generator.choices(["A", "B", "C"], k=generator.randrange(3)))
+        directory.mkdir(parents=True, exist_ok=True)
+        return directory / f"{generator.choice('xyz')}{generator.randrange(10**6)}{suffix}"
+
+    monkeypatch.setattr("sparsemerge.documents.parallel_reading.count_cores", lambda: 1)
+    monkeypatch.setattr(corpus_monitor.CorpusMonitor, "_wait_for_change", lambda monitor: monitor._stop_request.wait())
+    monkeypatch.setattr(corpus_monitor, "CorpusSweeper", create_idle_sweeper)
+    generator, texts = random.Random(seed), [generate_secret(index, 60) for index in range(30)]
+    for path in (paths := [choose_path(".txt") for _ in range(30)]):
+        write_text(path, generator.choice(texts) + generator.choice(["", " amended"]))
+    records = [{"text": generator.choice(texts), "client": client} for client in ("Acme", "Bolt")]
+    write_records(choose_path(".jsonl"), records)
+    for _ in range(3):
+        if seed % 4 == 1:
+            choose_path(".md").hardlink_to(generator.choice(paths))
+        elif seed % 4 == 2:
+            choose_path(".txt").symlink_to(generator.choice(paths).absolute())
+        elif seed % 4 == 3:
+            choose_path("").symlink_to(generator.choice(paths).parent.absolute())
+    candidates = [path.parent.relative_to("data").as_posix() for path in paths if path.parent.name != "data"]
+    patterns = [generator.choice(candidates), "client=Acme", generator.choice(paths).name[:2] + "*.txt"]
+    generator.shuffle(patterns)
+    with start_monitor() as monitor:
+        shutil.copytree("member", "other")
+        for pattern in patterns:
+            for path in (EXCLUSIONS_PATH, Path("other/exclusions.txt")):
+                path.write_text(f"{path.read_text()}{pattern}\n")
+            with contextlib.suppress(ContractWithdrawnError):
+                monitor.check_contracts()
+            assert list_texts(monitor._corpus) == scan_texts(directory="other")
+            with contextlib.closing(Corpus(Path("other/corpus.sqlite"))) as corpus:
+                assert sorted(monitor._corpus.list_used_paths()) == sorted(corpus.list_used_paths())
+            monitor.close()
+            monitor.end_scan()
+
+
+def create_idle_sweeper(*arguments):
+    """Starts no process, and finds nothing."""
+    return mock.Mock(**{"find_change.return_value": False, "take_findings.return_value": Findings()})
+
+
+def test_walk_with_an_exclusion_takes_the_status_of_the_files_of_several_directories_in_parallel(monkeypatch):
+    def get_slow_status(path):
+        if os.fsdecode(path).endswith("a.txt"):
+            threads.add(threading.current_thread())
+            threading.Event().wait(0.002)
+        return get_status(path)
+
+    threads, get_status = set(), storage.get_status
+    monkeypatch.setattr(storage, "get_status", get_slow_status)
+    selection = Selection(Path("data"), ["Litigation"], Path("member"))
+    assert sum(isinstance(item, Path) for item in selection.list_files()) == len(PATHS) + 1
+    assert len(threads) > len(PATHS) // 4
+
+
 def test_sweep_blocks_the_updates_at_a_deletion_and_notices_the_return():
     with start_monitor() as monitor:
         Path("member/discard-residual").unlink()
@@ -124,7 +232,7 @@ def test_each_route_of_a_withdrawal_is_noticed(route):
         }
 
 
-@pytest.mark.parametrize("process_index", range(4))
+@pytest.mark.parametrize("process_index", range(5))
 def test_paused_or_killed_process_blocks_the_updates_until_it_is_replaced(process_index, monkeypatch):
     monkeypatch.setattr(access_thread, "POLL_INTERVAL_SECONDS", 0.02)
     with start_monitor() as monitor:

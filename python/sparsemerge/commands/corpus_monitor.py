@@ -21,13 +21,14 @@ from sparsemerge.documents.access_thread import AccessThread, call_in_access_thr
 from sparsemerge.documents.change_finder import UnreadFileFilter, has_link_to_used_file, list_present_paths
 from sparsemerge.documents.corpus import Corpus, FileKeys
 from sparsemerge.documents.exclusion_store import get_text_revision
+from sparsemerge.documents.exclusions import SKIP_PREFIX
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.listing import list_roots, resolve_data_directories
 from sparsemerge.documents.passage_log import PassageLog
 from sparsemerge.documents.selection import Selection, UnreadFile, may_have_excluded_text
 from sparsemerge.errors import ContractWithdrawnError
 from sparsemerge.privacy.withdrawal import record_contracts
-from sparsemerge.redaction.settings import load_redactor
+from sparsemerge.redaction.settings import is_redaction_line, load_redactor
 from sparsemerge.run_directory import get_run_directory
 
 logger = logging.getLogger(__name__)
@@ -272,18 +273,27 @@ class CorpusMonitor:
         self.end_scan()
 
     def _take_changed_paths(self) -> set[bytes] | None:
-        """Returns None if the scan must be complete."""
+        """Returns None if the scan must be complete. Adds the new patterns, and the paths that they cover."""
         if not self._sweeper or (findings := self._sweeper.take_findings()).needs_scan:
             return None
-        if len(findings.changed_paths) > MAXIMUM_CHANGED_COUNT or call_in_access_thread(self._is_selection_changed):
+        if len(findings.changed_paths) > MAXIMUM_CHANGED_COUNT or call_in_access_thread(self._is_reading_changed):
             return None
-        return findings.changed_paths
+        if not (new_lines := self._list_new_lines()):
+            return findings.changed_paths
+        if any(line.startswith(SKIP_PREFIX) or is_redaction_line(line) for line in new_lines):
+            return None
+        self.stop_sweeper()
+        self._exclusions = self._exclusions + new_lines
+        if (paths := self._corpus.record_new_patterns(self._arguments.data, self._exclusions)) is None:
+            return None
+        # A file that was deleted before the pattern was added is no longer covered.
+        return paths | self._corpus.list_file_paths(self._list_changed_files(None))
 
     def _scan_files(self, paths: Collection[bytes] | None) -> None:
         if paths is None:
             self.stop_sweeper()
             # A deleted pattern applies until the next start, at which the agent detects a lost file.
-            self._exclusions = list(dict.fromkeys(self._exclusions + list_exclusions(self._arguments)))
+            self._exclusions = self._exclusions + self._list_new_lines()
             self._redaction_revision = load_redactor(self._exclusions).revision
             self._unread_files.clear()
         self._corpus.scan_files(self._arguments.data, self._exclusions, self.file_keys, paths)
@@ -347,11 +357,17 @@ class CorpusMonitor:
         return self._is_selection_changed()
 
     def _is_selection_changed(self) -> bool:
+        return self._is_reading_changed() or bool(self._list_new_lines())
+
+    def _is_reading_changed(self) -> bool:
+        """Reports whether a link of --data has another target, or a list of --redact other terms."""
         if resolve_data_directories(self._arguments.data) != self._corpus.data_directories:
-            return True  # A link has another target.
-        if load_redactor(self._exclusions).revision != self._redaction_revision:
             return True
-        return not set(self._exclusions).issuperset(list_exclusions(self._arguments))
+        return load_redactor(self._exclusions).revision != self._redaction_revision
+
+    def _list_new_lines(self) -> list[str]:
+        known_lines = set(self._exclusions)
+        return [line for line in list_exclusions(self._arguments) if line not in known_lines]
 
     def _answer_request(self, is_requested: bool) -> bool:
         """Follows a check that has found no change. Returns whether the agent may take an update from its residual."""

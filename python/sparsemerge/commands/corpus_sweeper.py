@@ -20,10 +20,10 @@ logger = logging.getLogger(__name__)
 
 
 class CorpusSweeper:
-    """Repeats passes over the recently read files, all used files and the exclusions, each in a process.
+    """Repeats passes over the recently read files, the largest directories, all used files and the exclusions.
 
-    A pause of the same length follows each pass, but at least `minimum_pause_seconds`. A change or a blocked access
-    starts a barrier at once. `add_unread_files` is called in another thread.
+    Each has a process. A pause of the same length follows each pass, but at least `minimum_pause_seconds`. A change or
+    a blocked access starts a barrier at once. `add_unread_files` is called in another thread.
 
     Attributes:
         missing_paths: The files whose return is a change.
@@ -52,6 +52,7 @@ class CorpusSweeper:
             sweeps["recently read contracts"] = lambda process: process.call_method(
                 ChangeFinder.sweep_passages, self._recent_keys
             )
+            sweeps["large directories"] = lambda process: process.call_method(ChangeFinder.sweep_directories)
         if lines:
             sweeps["exclusions"] = lambda process: process.call_method(ChangeFinder.sweep_exclusions)
         self._processes = [FinderProcess(database_path, roots, lines) for _ in range(1 + len(sweeps))]

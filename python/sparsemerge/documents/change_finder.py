@@ -10,6 +10,7 @@ from pathlib import Path
 from sparsemerge.documents import quarantine, storage
 from sparsemerge.documents.access_thread import map_accesses, record_access
 from sparsemerge.documents.corpus import Corpus
+from sparsemerge.documents.directory_changes import DirectoryChecker
 from sparsemerge.documents.listing import Roots, create_path_filter, list_roots
 from sparsemerge.documents.selection import Selection, UnreadFile, may_have_excluded_text
 from sparsemerge.documents.signatures import get_signature
@@ -79,6 +80,7 @@ class ChangeFinder:
         self._corpus.execute(f"PRAGMA busy_timeout = {2**31 - 1}")  # The trainer may be updating it.
         self._approvals_signature, self._row_id = "", 0
         self._unread_file_filter = UnreadFileFilter()
+        self._directory_checker: DirectoryChecker | None = None
         self._exclusion_steps = self._iterate_exclusion_steps()
 
     def check_passages(self, required_keys: Sequence[int], optional_keys: Sequence[int]) -> Findings:
@@ -97,6 +99,11 @@ class ChangeFinder:
     def sweep_passages(self, keys: Sequence[int]) -> Findings:
         """Makes a whole pass over the files of `keys`."""
         return Findings(self._corpus.list_file_paths(self._check_passages(keys)), is_complete=True)
+
+    def sweep_directories(self) -> Findings:
+        """Makes a whole pass over the largest directories."""
+        self._directory_checker = self._directory_checker or DirectoryChecker(self._corpus)
+        return Findings(self._corpus.list_file_paths(self._directory_checker.list_changed_files()), is_complete=True)
 
     def sweep_files(self, missing_paths: Sequence[str]) -> Findings:
         """Continues a pass over the used files, which ends with those of `missing_paths` that have returned."""

@@ -85,6 +85,25 @@ class Corpus(CorpusDatabase):
             CorpusScan(self, selection).read_files(lambda path: file_keys is None or self._has_file(file_keys, path))
         return self.compute_summary()
 
+    def record_new_patterns(self, roots: Roots, lines: Sequence[str]) -> set[bytes] | None:
+        """Follows scan_files without some patterns of --exclude in `lines`, and stores what those cover.
+
+        Returns the `paths` with which scan_files applies them, or None if a link needs a complete scan.
+        """
+        storage.update_listings(list_roots(roots))
+        (selection := Selection(roots, lines, self.directory)).record_new_patterns()
+        selection.check_patterns()
+        if selection.has_covered_links:
+            return None
+        directories = set(map(bytes, selection.covered_directories))
+        paths = directories.union(map(bytes, selection.covered_files | selection.incomplete_files))
+        return paths.union(*map(self.list_paths_below, directories))
+
+    def list_paths_below(self, directory: bytes) -> list[bytes]:
+        """Returns those of the files and problems of the last scan."""
+        query = "SELECT path FROM files WHERE path > ? AND path < ?"
+        return [path for (path,) in self.execute(query, get_path_range(directory))]
+
     def withhold_files(self, roots: Roots, lines: Sequence[str], files: Collection[UnreadFile]) -> bool:
         """Follows scan_files. Removes what overlaps `files` or any stored text, and returns whether there is any."""
         text_revision = get_text_revision(self.directory)
@@ -202,11 +221,15 @@ class Corpus(CorpusDatabase):
         With `is_private`, it omits those that private training can read.
         """
         condition = PRIVATE_HELD_OUT_CONDITION if is_private else "TRUE"
-        query = f"""SELECT key FROM samples CROSS JOIN contracts ON id = contract
-            WHERE samples.objective = ?1 AND key > ?2 AND {condition}
-                AND (?3 OR NOT EXISTS (SELECT 1 FROM dropped_passages WHERE objective = ?1 AND key = samples.key))
-            GROUP BY key HAVING (max(is_held_out) > 0) = ?3 ORDER BY key LIMIT ?4"""
-        return [key for (key,) in self.execute(query, [objective, after, is_held_out, limit])]
+        if is_held_out:  # In the order of the keys, the search for these few passages would visit all others.
+            query = f"""SELECT DISTINCT key FROM contracts NOT INDEXED CROSS JOIN samples ON contract = id
+                WHERE is_held_out > 0 AND +samples.objective = ?1 AND +key > ?2 AND {condition} ORDER BY key LIMIT ?3"""
+        else:
+            query = f"""SELECT key FROM samples CROSS JOIN contracts ON id = contract
+                WHERE samples.objective = ?1 AND key > ?2 AND {condition}
+                    AND NOT EXISTS (SELECT 1 FROM dropped_passages WHERE objective = ?1 AND key = samples.key)
+                GROUP BY key HAVING max(is_held_out) <= 0 ORDER BY key LIMIT ?3"""
+        return [key for (key,) in self.execute(query, [objective, after, limit])]
 
     def list_all_passages(self, objective: str, limit: int) -> list[int]:
         """Returns the first `limit` keys, whatever their side."""
@@ -243,3 +266,8 @@ class Corpus(CorpusDatabase):
     def _has_file(self, file_keys: FileKeys, path: bytes) -> bool:
         key = self._compute_file_key(path)
         return bool(file_keys.searchsorted(key, "right") > file_keys.searchsorted(key))
+
+
+def get_path_range(directory: bytes) -> tuple[bytes, bytes]:
+    """Returns the bounds between which the paths below `directory` sort. The character 0 follows the slash."""
+    return directory.rstrip(b"/") + b"/", directory.rstrip(b"/") + b"0"

@@ -26,7 +26,7 @@ from sparsemerge.documents.text_matcher import TextMatcher
 from sparsemerge.redaction.redactor import mask_substitutes
 
 PASSAGE_LENGTH = 4000
-COMMIT_INTERVAL_SECONDS, LISTING_BATCH_SIZE = 5, 1000
+COMMIT_INTERVAL_SECONDS, LISTING_BATCH_SIZE, DELETION_BATCH_SIZE = 5, 1000, 1000
 INSERT_ABSENT_FILES = "REPLACE INTO absent_files (path) SELECT path FROM files WHERE contract_count AND {}"
 # Sorting once after the first scan avoids a random write per passage. The temporary files hold no text.
 CREATE_KEY_INDEX = """
@@ -147,7 +147,10 @@ class CorpusScan:
         self._database.execute(f"DELETE FROM copies WHERE {condition}")
 
     def _delete_unused_contracts(self) -> None:
-        self._delete_contracts("id NOT IN (SELECT contract FROM copies)")
+        query = "SELECT id FROM contracts NOT INDEXED WHERE id NOT IN (SELECT contract FROM copies)"
+        contract_ids = [str(contract_id) for (contract_id,) in self._database.execute(query)]
+        for start in range(0, len(contract_ids), DELETION_BATCH_SIZE):
+            self._delete_contracts(f"id IN ({', '.join(contract_ids[start : start + DELETION_BATCH_SIZE])})")
 
     def _delete_contracts(self, condition: str) -> None:
         evaluation_set.record_former_contracts(self._database, condition, self._selection.key)
@@ -317,7 +320,7 @@ class CorpusScan:
                 detail = 'its "contract" is withheld in another file'
             for (contract_id,) in database.execute(query, [group_key]).fetchall() if detail else ():
                 yield contract_id, detail or "", group_key
-        for contract_id, fingerprints in database.iterate_fingerprints(condition):
+        for contract_id, fingerprints in matcher.index.select_hits(database.iterate_fingerprints(condition)):
             if detail := matcher.describe_overlap(fingerprints):
                 yield contract_id, detail, None
 

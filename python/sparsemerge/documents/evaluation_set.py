@@ -33,6 +33,8 @@ SELECT_CANDIDATES = f"""SELECT group_key FROM contracts WHERE objective = ?1 GRO
             GROUP BY unit HAVING count(DISTINCT group_key) <= {MAXIMUM_UNIT_SIZE}))
     ORDER BY group_key"""
 IS_PRESENT = "EXISTS (SELECT 1 FROM contracts WHERE digest = evaluation_contracts.digest)"
+# The + avoids the index, in whose order SQLite would read the rows of nearly all contracts at random.
+HAS_OBJECTIVE = "+objective = ?"
 IN_GROUP = "objective = ? AND group_key = ?"
 
 
@@ -40,10 +42,10 @@ def split_new_contracts(database: CorpusDatabase, key: bytes, stored_rows: list[
     """Sets each missing `is_held_out`. `key` is that of the fingerprints, and `stored_rows` are the member's set."""
     execute = database.execute
     is_extended = stored_rows is not None and _extend_set(database, stored_rows)
-    query = "SELECT DISTINCT objective FROM contracts WHERE ? OR is_held_out IS NULL"
+    query = "SELECT DISTINCT objective FROM contracts NOT INDEXED WHERE ? OR is_held_out IS NULL ORDER BY objective"
     for (objective,) in execute(query, [is_extended]).fetchall():
         _hold_out_known_contracts(database, objective)
-        query = f"SELECT count(DISTINCT group_key) FROM contracts WHERE objective = ? AND is_held_out = {EVALUATION}"
+        query = f"SELECT count(DISTINCT group_key) FROM contracts WHERE {HAS_OBJECTIVE} AND is_held_out = {EVALUATION}"
         if (present_count := database.query_number(query, objective)) < MINIMUM_CONTRACT_COUNT:
             _add_contracts(database, objective, _list_candidates(database, objective, is_empty=not present_count))
         else:
@@ -199,7 +201,7 @@ def _has_common_templates(database: CorpusDatabase, objective: str) -> bool:
 def _drop_overlaps(database: CorpusDatabase, objective: str, key: bytes) -> None:
     """Compares the new contracts, and again those with OVERLAP, because their text may have become common."""
     execute, (digests, index) = database.execute, _load_evaluation_set(database, objective)
-    condition = f"objective = ? AND coalesce(is_held_out, {OVERLAP}) = {OVERLAP}"
+    condition = f"{HAS_OBJECTIVE} AND coalesce(is_held_out, {OVERLAP}) = {OVERLAP}"
     # Without a ratio, even the whole text of a blank form can become common.
     texts = index.remove_common_text((item for _, item in database.iterate_fingerprints(condition, objective)), 0)
     rows = zip((fingerprints.tobytes() for text in texts for fingerprints in text), digests, strict=True)
@@ -207,7 +209,7 @@ def _drop_overlaps(database: CorpusDatabase, objective: str, key: bytes) -> None
     query = f"""SELECT id FROM contracts WHERE {condition}
         AND group_key IN (SELECT group_key FROM evaluation_contracts WHERE objective = contracts.objective)"""
     added_records = {contract_id for (contract_id,) in execute(query, [objective])}
-    contracts = database.iterate_fingerprints(condition, objective)
+    contracts = index.select_hits(database.iterate_fingerprints(condition, objective))
     contract_ids = {contract_id for contract_id, item in contracts if index.find_overlaps(item)}
     contract_count = database.query_number("SELECT count(*) FROM contracts WHERE objective = ?", objective)
     is_frequent = len(contract_ids) > max(MAXIMUM_OVERLAP_COUNT, MAXIMUM_OVERLAP_FRACTION * contract_count)

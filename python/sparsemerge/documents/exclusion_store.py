@@ -64,6 +64,11 @@ class ExcludedText:
     is_compared: bool
     fingerprints: Fingerprints
 
+    @property
+    def has_sample(self) -> bool:
+        """Is False if it stands for a "contract" value, or if all of its text is common."""
+        return len(self.fingerprints) > 1
+
 
 def list_patterns(directory: Path, flags: Sequence[str] = ()) -> list[str]:
     """Returns the stored patterns and `flags`. Writes nothing. Raises SparsemergeError if a stored pattern is lost."""

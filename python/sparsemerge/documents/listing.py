@@ -1,5 +1,6 @@
 """Lists the files below the data directories, without deleted files, snapshots and what the member excludes."""
 
+import contextlib
 import dataclasses
 import errno
 import os
@@ -39,6 +40,8 @@ METADATA_DIRECTORY = compile_patterns(
 )
 MAXIMUM_LINK_COUNT = 40  # As in Linux.
 ENTRIES_PER_BATCH, DIRECTORIES_PER_BATCH = 1000, 256
+# A directory with up to this many entries has too few for parallel accesses, so its listing includes their status.
+MAXIMUM_PREFETCH_COUNT = 32
 
 Roots = Path | Sequence[Path]
 _Children = list[tuple[bool, str, bool]]  # The result of storage.list_directory.
@@ -65,6 +68,7 @@ class Entry:
     earlier_path: str = ""
     problem: Problem | None = None
     is_retained: bool = False
+    prefetched_identities: dict[str, tuple[os.stat_result, int]] | None = None  # Of its entries, by real path.
 
 
 # Takes a walker, a directory, and the name of one of its entries, with whether that is a regular file.
@@ -158,7 +162,7 @@ class Walker:
             detail = f"its key, {storage.format_location(path)}, has //, . or ..; rename it"
             yield Entry(Path(location), location, location, False, problem=Problem(location, "skipped", detail))
         is_entered = not root.problem and (visits_all_routes or not root.covers)
-        pending, listings = [root] if is_entered else [], dict[str, _Children | OSError]()
+        pending, listings = [root] if is_entered else [], dict[int, _Children | OSError]()  # By `id`.
         while pending:
             directory = pending.pop()
             key: object = directory.real_path
@@ -167,21 +171,16 @@ class Walker:
                 partial_matches = is_linked and self.matcher.list_partial_matches(directory.route)
                 key = (self.real_root, key, frozenset(directory.covers), directory.earlier_path, partial_matches)
             if key in visited:
+                listings.pop(id(directory), None)
                 continue
             visited.add(key)
-            if directory.real_path not in listings:  # On a file server, the next directories are listed in parallel.
-                paths = [item.real_path for item in (directory, *pending[-DIRECTORIES_PER_BATCH:])]
-                paths = [path for path in paths if path not in listings]
-                listings.update(zip(paths, map_accesses(_list_directory, paths), strict=True))
-            if isinstance(children := listings.pop(directory.real_path), OSError):
+            if id(directory) not in listings:  # On a file server, the next directories are listed in parallel.
+                batch = [item for item in (directory, *pending[-DIRECTORIES_PER_BATCH:]) if id(item) not in listings]
+                results = map_accesses(lambda item: self._list_directory(item, filter_entry), batch)
+                listings.update(zip(map(id, batch), results, strict=True))
+            if isinstance(children := listings.pop(id(directory)), OSError):
                 yield dataclasses.replace(directory, problem=describe_access_error(str(directory.path), children))
                 continue
-            if filter_entry:
-                record_access(None)
-                children = [
-                    item for item in children if filter_entry(self, directory, item[1], not (item[0] or item[2]))
-                ]
-            children.sort()
             subdirectories = []
             for entry in self._list_children(directory, children, () if visits_all_routes else visited):
                 yield entry
@@ -195,6 +194,29 @@ class Walker:
         """Reports whether an exclusion covers the path of the file `name` in `parent`."""
         paths = {parent.route, parent.real_path, parent.earlier_path} - {""}
         return bool(parent.covers) or any(self.matcher.match_path(posixpath.join(path, name)) for path in paths)
+
+    def _list_directory(self, directory: Entry, filter_entry: EntryFilter | None) -> _Children | OSError:
+        record_access(directory.real_path)
+        try:
+            children = sorted(storage.list_directory(directory.real_path))
+        except OSError as error:
+            return error
+        if filter_entry:
+            record_access(None)
+            children = [item for item in children if filter_entry(self, directory, item[1], not (item[0] or item[2]))]
+        if self._exclusions and len(children) <= MAXIMUM_PREFETCH_COUNT:
+            directory.prefetched_identities = {}
+            for is_directory, name, is_link in children:
+                if not (is_link or (is_directory and self._may_omit_directory(directory, name))):
+                    record_access(path := posixpath.join(directory.real_path, name))
+                    with contextlib.suppress(OSError):  # _match_entry reports it.
+                        directory.prefetched_identities[path] = _read_identity(path)
+        return children
+
+    def _may_omit_directory(self, parent: Entry, name: str) -> bool:
+        """A directory that a scan does not access can be a mount that hangs."""
+        paths = {posixpath.join(path, name) for path in (parent.route, parent.real_path)}
+        return bool(METADATA_DIRECTORY.match(name)) or any(map(self.matcher.match_path, paths))
 
     def _list_children(
         self, parent: Entry, children: Sequence[tuple[bool, str, bool]], omitted_paths: Container[object]
@@ -249,7 +271,8 @@ class Walker:
         if parent.earlier_path and entry.real_path == posixpath.join(parent.real_path, name):  # Links can form a cycle.
             entry.earlier_path = f"{parent.earlier_path}/{name}"
         for step in dict.fromkeys([*steps, entry.real_path]):
-            identity = identities.compute_identity(step, status := storage.get_status(step))
+            prefetched = parent.prefetched_identities.pop(step, None) if parent.prefetched_identities else None
+            status, identity = prefetched or _read_identity(step)
             if step == entry.real_path:
                 entry.status, entry.identity = status, identity
             hashes = [identity, identities.compute_path_identity(step)]
@@ -264,12 +287,8 @@ class Walker:
             entry.covers.update([item] if identities.match_legacy_remainder(item, parent.identity, name) else [])
 
 
-def _list_directory(path: str) -> _Children | OSError:
-    record_access(path)
-    try:
-        return list(storage.list_directory(path))
-    except OSError as error:
-        return error
+def _read_identity(path: str) -> tuple[os.stat_result, int]:
+    return (status := storage.get_status(path)), identities.compute_identity(path, status)
 
 
 def _get_skip_reason(path: str) -> str | None:

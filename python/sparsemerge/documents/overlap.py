@@ -3,7 +3,8 @@
 journal/exclusion-by-content.md has the measurements behind the constants.
 """
 
-from collections.abc import Iterable, Sequence
+import itertools
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy
 from numpy.typing import NDArray
@@ -25,6 +26,8 @@ LENGTH_RATIO = 8
 UNRELATED_WEIGHT = 4
 # Of the fingerprints in which a contract differs from the texts. The fields of a form are new in each instance.
 MINIMUM_OWN_FRACTION = 0.1
+# select_hits searches for this many fingerprints at once.
+BATCH_LENGTH = 8192
 
 Indices = NDArray[numpy.intp]
 Text = Sequence[Fingerprints]  # Of a document, or of each record with one "contract" value.
@@ -54,6 +57,20 @@ class OverlapIndex:
         owners = self._find_owners(*self._find_hits(fingerprints[1:]), len(fingerprints) - 1)
         return [self._digests[digest], *owners] if (digest := int(fingerprints[0])) in self._digests else owners
 
+    def select_hits(self, contracts: Iterable[tuple[int, Fingerprints]]) -> Iterator[tuple[int, Fingerprints]]:
+        """Omits the contracts that share no fingerprint with a text, much faster than find_overlaps rejects them."""
+        batch, ends = [], [0]
+        for contract in itertools.chain(contracts, [None]):
+            if contract:
+                batch.append(contract)
+                ends.append(ends[-1] + len(contract[1]))
+            if batch and (not contract or ends[-1] >= BATCH_LENGTH):
+                values = numpy.concatenate([fingerprints for _, fingerprints in batch])
+                is_hit = numpy.array([digest in self._digests for digest in values[ends[:-1]].tolist()])
+                is_hit[numpy.searchsorted(ends, self._find_hits(values)[0], "right") - 1] = True
+                yield from itertools.compress(batch, is_hit.tolist())
+                batch, ends = [], [0]
+
     def has_hit(self, fingerprints: Fingerprints) -> bool:
         """Reports whether any of `fingerprints` belongs to a text and is not common."""
         return not self._is_common[self._find_hits(fingerprints[1:])[1]].all()
@@ -64,7 +81,7 @@ class OverlapIndex:
         """Returns the texts without the fingerprints that many of `contracts` have, which no longer match."""
         weights = numpy.zeros(len(self._values), numpy.int32)
         variants, is_seen = [], numpy.zeros(min(max(128 * len(self._bitmap), 1 << 20), 1 << 28), bool)
-        for fingerprints in contracts:
+        for _, fingerprints in self.select_hits(enumerate(contracts)):
             positions, hits = self._find_hits(sample := fingerprints[1:])
             if not (is_open := weights[hits] < MAXIMUM_COMMON_WEIGHT).any():
                 continue

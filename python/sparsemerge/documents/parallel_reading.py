@@ -164,7 +164,9 @@ class _ReaderPool:
                 self._receive_results(reader, jobs)
             elif reader.elapsed_seconds > FILE_TIMEOUT_SECONDS:
                 reader.kill_process()
-                jobs[reader.get_job_index()].set_failure(f"reading it took more than {FILE_TIMEOUT_SECONDS} s; split it")
+                jobs[reader.get_job_index()].set_failure(
+                    f"reading it took more than {FILE_TIMEOUT_SECONDS} s; split it"
+                )
             else:
                 continue
             del self.running_jobs[reader]

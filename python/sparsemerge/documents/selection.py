@@ -49,6 +49,7 @@ logger = logging.getLogger(__name__)
 PROGRESS_INTERVAL_SECONDS, SAVE_INTERVAL_SECONDS = 10, 30
 NAMED_PROBLEM_COUNT = 20
 KINDS_WITHOUT_TEXT = ("unreadable", "unsupported", "scanned")
+FIELD_SUFFIXES = (*RECORD_SUFFIXES, *CONTAINER_REASONS)
 
 Item = TypeVar("Item")
 
@@ -109,7 +110,8 @@ class Selection:
         self._unread_problems: list[Problem] = []  # Of covered files and directories.
         # The files that record_covered_files could not read completely, so that any of their records may match.
         self.incomplete_files = set[Path]()
-        self.covered_directories = set[Path]()  # The outermost ones that iterate_unread_files has visited.
+        # The outermost covered paths that iterate_unread_files has visited, and whether any may have another path.
+        self.covered_directories, self.covered_files, self.has_covered_links = set[Path](), set[Path](), False
 
     def set_paths(self, paths: Collection[bytes] | None) -> None:
         """Replaces the `paths` of the constructor."""
@@ -155,8 +157,9 @@ class Selection:
                     continue
                 covers = frozenset(exclusion.pattern for exclusion in entry.covers)
                 for name in dict.fromkeys([entry.route, entry.real_path] if covers else [entry.route]):
-                    if not (_has_fields(path := Path(name)) or covers):
+                    if not (_has_fields(name) or covers):
                         continue
+                    path = Path(name)
                     # Patterns match the members of a container by its real path.
                     location = is_container(path) and entry.real_path
                     version = identities.compute_version(name, entry.status, READER_VERSION, sorted(covers), location)
@@ -178,7 +181,7 @@ class Selection:
         """
         files = list(self._list_unread_files() if files is None else files)
         while self._store_texts(files):  # The other records of a newly excluded "contract" can be in any table.
-            files = call_in_access_thread(lambda: list(filter(None, self.iterate_unread_files(may_have_excluded_text))))
+            files = self._collect_unread_files(may_have_excluded_text)
         self._unread_problems = list({str(problem): problem for problem in self._unread_problems}.values())
         if problems := [problem for problem in self._unread_problems if problem.is_temporary]:
             raise SparsemergeError(
@@ -190,12 +193,25 @@ class Selection:
             message = "%d excluded paths, such as %r, cannot be read as text, so their copies are not recognized"
             logger.warning(message, len(self._unread_problems), self._unread_problems[0].location)
 
+    def record_new_patterns(self) -> None:
+        """Is record_covered_files after a complete scan with fewer patterns. It accesses no uncovered document."""
+        detector = MoveDetector(self.exclusions, [])
+        files = self._collect_unread_files(may_have_excluded_text, detector)
+        if not self._texts:  # Otherwise only a complete walk can tell that a new directory is not a moved one.
+            detector.record_moves()
+        self.record_covered_files(files)
+
+    def _collect_unread_files(
+        self, filter_entry: EntryFilter | None, detector: MoveDetector | None = None
+    ) -> list[UnreadFile]:
+        return call_in_access_thread(lambda: list(filter(None, self.iterate_unread_files(filter_entry, detector))))
+
     def _list_unread_files(self) -> list[UnreadFile]:
         """Walks again after it has found a moved directory."""
         if self._filter_entry:  # A move shows only in a complete walk.
-            return call_in_access_thread(lambda: list(filter(None, self.iterate_unread_files(self._filter_entry))))
+            return self._collect_unread_files(self._filter_entry)
         detector = MoveDetector(self.exclusions, self._texts.values())
-        files = call_in_access_thread(lambda: list(filter(None, self.iterate_unread_files(None, detector))))
+        files = self._collect_unread_files(None, detector)
         candidates, create_matcher = detector.list_candidates(), functools.cache(detector.create_matcher)
         results = self.read_candidates((entry.path for entry in candidates), lambda candidate: candidate)
         for entry, (_, items) in zip(candidates, results, strict=True):
@@ -254,7 +270,7 @@ class Selection:
         """By compute_group_key. The other keys are digests of texts without a sample."""
         exclusions = dict[int, set[Exclusion]]()
         for (exclusion, key), text in self._texts.items():
-            if len(text.fingerprints) == 1:
+            if not text.has_sample:
                 exclusions.setdefault(key, set()).add(exclusion)
         return exclusions
 
@@ -294,7 +310,7 @@ class Selection:
             files = itertools.takewhile(
                 lambda _: len(self._matched) < len(self.exclusions), self.iterate_unread_files()
             )
-            return [file.path for file in files if file and _has_fields(file.path)]
+            return [file.path for file in files if file and _has_fields(file.path.name)]
 
         read_fields = functools.partial(read_file, filter_member=functools.partial(self._filter_covered_member, ()))
         for item in itertools.chain.from_iterable(map(read_fields, call_in_access_thread(list_record_files))):
@@ -364,7 +380,7 @@ class Selection:
     def _filter_covered_member(self, covered_paths: Container[Path], member: Source) -> Problem | None:
         """Passes the members that are covered, and those that may have covered ones."""
         matches = self._match_fields(member.fields)
-        is_needed = matches or member.path in covered_paths or member.has_suffix(*RECORD_SUFFIXES, *CONTAINER_REASONS)
+        is_needed = matches or member.path in covered_paths or member.has_suffix(*FIELD_SUFFIXES)
         return None if is_needed and not any(item.is_skip for item in matches) else member.create_problem("skipped", "")
 
     def _match_fields(self, fields: Fields) -> set[Exclusion]:
@@ -379,8 +395,11 @@ class Selection:
 
     def _record_entry(self, walker: Walker, entry: Entry) -> None:
         self._record_matches(walker, entry.matches)
-        if entry.covers and entry.is_directory and not (entry.parent and entry.parent.covers):
-            self.covered_directories.add(entry.path)
+        if entry.covers:
+            if not (entry.parent and entry.parent.covers):
+                (self.covered_directories if entry.is_directory else self.covered_files).add(entry.path)
+            has_hard_link = bool(entry.status and entry.status.st_nlink > 1 and not entry.is_directory)
+            self.has_covered_links |= has_hard_link or entry.route != entry.real_path
         if entry.covers and entry.problem and entry.problem.kind == "unreadable":
             self._unread_problems.append(entry.problem)
         for exclusion in entry.covers if entry.status else ():
@@ -410,17 +429,17 @@ class Selection:
 
 def may_have_excluded_text(walker: Walker, directory: Entry, name: str, is_regular_file: bool) -> bool:
     """Is an EntryFilter that rejects the documents whose paths no exclusion covers."""
-    return not is_regular_file or _has_fields(Path(name)) or walker.may_cover_file(directory, name)
+    return not is_regular_file or _has_fields(name) or walker.may_cover_file(directory, name)
 
 
 def _compute_group_term(text: ExcludedText) -> int:
     """Is 0 unless `text` stands for a "contract" value, or is a record of one without a sample."""
     key = int(text.fingerprints[0])
-    return key + text.exclusion.generation if len(text.fingerprints) == 1 and key != text.group_key else 0
+    return key + text.exclusion.generation if not text.has_sample and key != text.group_key else 0
 
 
-def _has_fields(path: Path) -> bool:
-    return has_records(path) or is_container(path)
+def _has_fields(name: str) -> bool:
+    return name.lower().endswith(FIELD_SUFFIXES)
 
 
 def _report_progress(items: Iterable[Item], description: str, count: int | None) -> Iterator[Item]:
