@@ -71,6 +71,22 @@ func TestVotersThatSkippedTheBestVersionNeitherNominateNorAcceptAnother(t *testi
 	e.requireResult(1, false)
 }
 
+func TestLastVersionNeedsNoExactNomineeUnlessItIsClearlyWorseThanItsPreview(t *testing.T) {
+	for lastLoss, isDecided := range map[float64]bool{1.9: true, 2.01: true, 2.02: false} {
+		e := nominateFirstVersion(t)
+		e.publishVersion(false)
+		e.stopRun()
+		e.reportScores(protocol.Evaluation{Version: 2, Loss: lastLoss, IsPreview: true}, sevenMembers...)
+		e.reportScores(protocol.Evaluation{Version: 2, Loss: lastLoss}, 1, 2, 3, 5, 6, 7)
+		require.True(t, e.run.IsResultPending(), "only 3 of 7 have the exact last version and a score of the nominee")
+		e.reportScores(protocol.Evaluation{Version: 2, Loss: lastLoss}, 4)
+		if require.Equal(t, isDecided, e.run.HasResult()); !isDecided {
+			e.reportScores(protocol.Evaluation{Version: 1, Loss: 2.015}, 1, 2, 3, 4)
+		}
+		e.requireResult(2, false)
+	}
+}
+
 func TestRefutationOutlastsAnExtensionAndADelayedNomination(t *testing.T) {
 	e := nominateFirstVersion(t)
 	delayed := policy.PlanSelection(e.run)

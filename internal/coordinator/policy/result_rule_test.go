@@ -85,7 +85,7 @@ func (h *ruleHistory) sendScore(member *ruleMember, version uint32, isPreview bo
 func (h *ruleHistory) castVote(member *ruleMember) {
 	h.sendScore(member, h.run.GetVersion(), false)
 	for range 4 {
-		if policy.IsNominationClosing(h.run) {
+		if policy.IsNominationClosing(h.run) || h.random.IntN(2) == 0 {
 			h.applySelection(h.planSelection())
 		}
 		if version, isMissing := h.run.FindCandidate(member.id); isMissing {
@@ -107,7 +107,11 @@ func (h *ruleHistory) applySelection(command *round.RecordSelection) {
 	h.state.ApplyCommand(&round.Command{RecordSelection: command})
 	result := h.run.GetResult()
 	if wasClosed && h.run.HasResult() && h.isAcceptable(nominee) {
-		require.LessOrEqual(h.t, h.allWeights[h.weights[result.Version]].change, h.allWeights[nominee].change, "seed %d", h.seed)
+		limit := h.allWeights[nominee].change
+		if !h.isConfirmed(nominee) { // Some honest voters may have only its preview, which nominates a last version that is as good.
+			limit = max(limit, h.allWeights[nominee].previewChange)
+		}
+		require.LessOrEqual(h.t, h.allWeights[h.weights[result.Version]].change, limit, "seed %d", h.seed)
 	}
 	require.True(h.t, h.confirmed[h.weights[result.Version]], "seed %d: result %+v", h.seed, result)
 	_, err := h.run.PlanDownload(result.Version, nil)

@@ -222,13 +222,26 @@ func (c Comparison) UpdateSelection(candidates []uint32) Selection {
 	return c.Selection
 }
 
+// judgeLastVersion is compareWithBest on exact scores. Without that of the best version, the score of its preview can
+// nominate the last version in its place, as it can any other. Only the exact score can reject the last version.
+func (c Comparison) judgeLastVersion(report Report, getTolerance func(Report, Score) float64) vote {
+	findNominatingScore := func(report Report, version uint32) (Score, bool) {
+		if version == c.BestVersion && version < c.LastTrainedVersion {
+			return findAnyScore(report, version)
+		}
+		return c.findExactScore(report, version)
+	}
+	if c.compareWithBest(report, c.LastVersion, findNominatingScore, getTolerance) == voteAccept {
+		return voteAccept
+	}
+	return c.compareWithBest(report, c.LastVersion, c.findExactScore, getTolerance)
+}
+
 // SelectResult follows UpdateSelection. The result is the last version if most voters accept it, and the best version if at
 // least half do not and most confirm the best. It becomes the ConfirmedVersion of selection.
 func (c Comparison) SelectResult() (selection Selection, isDecided bool) {
 	countLastVotes := func(getTolerance func(Report, Score) float64) vote {
-		return c.countVotes(func(report Report) vote {
-			return c.compareWithBest(report, c.LastVersion, c.findExactScore, getTolerance)
-		})
+		return c.countVotes(func(report Report) vote { return c.judgeLastVersion(report, getTolerance) })
 	}
 	isBestConfirmed, _ := c.VerifyVersion(c.BestVersion)
 	selection = c.Selection
@@ -271,7 +284,7 @@ func (c Comparison) FindFinalCandidate(member uint32) (version uint32, isMissing
 		return 0, false
 	}
 	// The run can be extended and finish again during one evaluation, so the last version may be missing too.
-	versions := []uint32{c.BestVersion, c.StartVersion, c.LastVersion}
+	versions := []uint32{c.StartVersion, c.BestVersion, c.LastVersion}
 	if c.compareWithStart(own, c.BestVersion, c.findExactScore) == voteReject { // It replaces a refuted best version.
 		versions = append(versions, c.ConfirmedVersion)
 	}
