@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -18,7 +19,10 @@ const (
 	candidatePollInterval = 2 * time.Second
 )
 
-var errCandidateObsolete = errors.New("the cluster no longer needs an earlier version from this member")
+var (
+	errCandidateObsolete  = errors.New("the cluster no longer needs an earlier version from this member")
+	errCandidatePostponed = errors.New("the download of the last version needs the link")
+)
 
 type downloadedVersion struct {
 	run     protocol.RunID
@@ -32,13 +36,29 @@ func (c *TrainerClient) GetCandidate(ctx context.Context, run protocol.RunID) (v
 	return vector, err
 }
 
-//nolint:nilnil // No candidate is a regular result.
+// handleCandidate leaves the link to the last version of a finished run, which every vote needs and which usually suffices.
 func (f *resultFetcher) handleCandidate(request *http.Request) (any, error) {
 	run, err := parseRunID(request)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancelCause(request.Context())
+	for f.store.waitUntil(request.Context(), func() bool { return !f.isLastVersionMissing(run) }) {
+		if vector, err := f.downloadCandidate(request.Context(), run); !errors.Is(err, errCandidatePostponed) {
+			return vector, err
+		}
+	}
+	return nil, request.Context().Err()
+}
+
+// isLastVersionMissing reports whether run has finished with a version that the agent has yet to download.
+func (f *resultFetcher) isLastVersionMissing(run protocol.RunID) bool {
+	view, local := f.store.view.Load(), f.store.getState().Run.Version
+	return view != nil && view.Run == run && view.RunState == protocol.RunFinished && (local == nil || local.IsPreview || local.Number < view.Version)
+}
+
+//nolint:nilnil // No candidate is a regular result.
+func (f *resultFetcher) downloadCandidate(ctx context.Context, run protocol.RunID) (any, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if err := f.evaluations.waitForEvaluations(ctx); err != nil {
 		return nil, err
@@ -51,13 +71,18 @@ func (f *resultFetcher) handleCandidate(request *http.Request) (any, error) {
 		return nil, convertMissingRun(run, err)
 	}
 	go f.watchCandidate(ctx, run, cancel)
+	go func() {
+		if f.store.waitUntil(ctx, func() bool { return f.isLastVersionMissing(run) }) {
+			cancel(errCandidatePostponed)
+		}
+	}()
 	f.store.logger.Info("downloading a version for evaluation", "version", *candidate.Version)
 	version, err := f.downloadEarlierVersion(ctx, run, *candidate.Version)
 	if errors.Is(context.Cause(ctx), errCandidateObsolete) {
 		return nil, nil
 	}
 	if err != nil {
-		return nil, convertMissingRun(run, err)
+		return nil, cmp.Or(context.Cause(ctx), convertMissingRun(run, err))
 	}
 	if view := f.store.view.Load(); view != nil && view.RunState == protocol.RunFinished {
 		f.finalCandidate.Store(&downloadedVersion{run, *candidate.Version, version})
