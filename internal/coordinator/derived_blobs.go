@@ -94,7 +94,7 @@ func newVersionFollower(run *runMachine, log *commandLog, weights *weightsCache,
 	f.derivations = []*derivation{
 		{name: "keyframe", isDue: (*round.Run).IsKeyframeDue, build: f.buildKeyframe},
 		{name: "checkpoint", isDue: (*round.Run).IsCheckpointDue, build: buildCheckpoint},
-		{name: "compressed checkpoint", isDue: (*round.Run).IsCompressedCheckpointDue, build: buildCompressedCheckpoint},
+		{name: "compressed checkpoint", isDue: (*round.Run).IsCompressedCheckpointDue, build: f.buildCompressedCheckpoint},
 	}
 	return f
 }
@@ -190,10 +190,17 @@ func buildCheckpoint(_ context.Context, built *derivedBlobs, version *model.Mode
 	return nil
 }
 
-func buildCompressedCheckpoint(_ context.Context, built *derivedBlobs, version *model.Model) error {
+func (f *versionFollower) buildCompressedCheckpoint(ctx context.Context, built *derivedBlobs, version *model.Model) error {
+	manifest, _, err := f.weights.source.GetManifest(ctx, version.Run, version.Version)
+	if err != nil {
+		return err
+	}
 	checkpoint := &round.CompressedCheckpoint{Run: version.Run, Version: version.Version}
 	built.command.AddCompressedCheckpoint = checkpoint
 	built.storeBlob(&checkpoint.Blob, func(writer io.Writer) error { return weights.WriteCompressedCheckpoint(writer, version.Values) })
+	built.storeBlob(&checkpoint.Refinement, func(writer io.Writer) error {
+		return weights.WriteRefinement(version.Partitioning, writer, version.Values, manifest.Preview.Grids)
+	})
 	return nil
 }
 

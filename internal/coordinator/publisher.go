@@ -134,13 +134,15 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 	}
 	manifest.Weights, manifest.Preview = previous.Weights, protocol.Preview{Grids: previous.Preview.Grids, Weights: previous.Preview.Weights}
 	var merged mergepool.Result
+	scale := manifest.Scale
 	if len(manifest.Updates) > 0 {
 		if merged, err = p.merger.MergeJob(ctx, current.job); err != nil {
 			return nil, err
 		}
 		command.Publication.MergeSeconds = monitoring.ObservePhase("merge", start).Sub(start).Seconds()
 		current.outcome.SumNorm = math.Sqrt(merged.SquaredNorm)
-		manifest.Scale = recipe.ComputeRoundScale(current.outcome)
+		scale, manifest.FactorBits = recipe.ComputeRoundScale(current.outcome), recipe.ChooseFactorBits(manifest.Plan)
+		manifest.Scale = recipe.TruncateScale(current.outcome, scale, manifest.FactorBits)
 		deltaNorm := float64(manifest.GetFactor()) * current.outcome.SumNorm
 		manifest.Preview = protocol.Preview{Grids: recipe.ChoosePreviewGrids(manifest.Plan, previous.Preview.Grids, deltaNorm, len(merged.Sums))}
 		if err := p.applySums(ctx, prepared, merged.Sums, previous.Preview.Grids); err != nil {
@@ -152,7 +154,7 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 		command.Preview = &manifest.Preview.Difference
 	}
 	command.Publication = protocol.Publication{
-		SavedCount: len(manifest.Updates), Scale: manifest.Scale, DeltaBytes: manifest.Delta.Size, PreviewBytes: manifest.Preview.Difference.Size,
+		SavedCount: len(manifest.Updates), Scale: scale, DeltaBytes: manifest.Delta.Size, PreviewBytes: manifest.Preview.Difference.Size,
 		UploadBytes: current.uploadBytes, MergeSeconds: command.Publication.MergeSeconds, EntryCounts: merged.EntryCounts,
 	}
 	return prepared, nil

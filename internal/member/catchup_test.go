@@ -2,6 +2,7 @@ package member_test
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -85,6 +86,26 @@ func TestNewAndReturningMembersFetchNeitherFloat32NorEachRound(t *testing.T) {
 			require.Less(t, returningBytes, keyframe.Blob.Size+allowedOverhead)
 		})
 	}
+}
+
+func TestMemberWithAPreviewDownloadsOnlyTheMissingBitsOfTheLastVersion(t *testing.T) {
+	t.Parallel()
+	f := startCatchUp(t, 1.5)
+	version, _ := f.advanceRun(5)
+	previewBytes := f.measureCatchUp(0, version)
+	version, differenceBytes := f.advanceRun(2)
+	f.controlRun(protocol.ActionStop)
+	f.returning.startAgent()
+	var task *member.Task
+	waitUntil(t, "the run has finished", func() bool { task = f.returning.waitForTask(); return task.State == member.TaskFinished })
+	require.Empty(t, task.PreviewPath)
+	f.returning.checkVersion(task)
+	require.Zero(t, math.Float32bits(f.other.getManifest(version).GetFactor())%(1<<18), "the factor has 6 significant bits")
+	plan, err := f.Operator.Client.GetCompressedPlan(t.Context(), f.run, task.Version, nil)
+	require.NoError(t, err)
+	status := f.returning.waitForStatus("the agent answers", func(member.Status) bool { return true })
+	require.Less(t, status.BytesReceived-previewBytes, differenceBytes+plan.Refinement.Size+2*overheadBytes)
+	require.Less(t, plan.Refinement.Size, plan.Checkpoint.Size-4*overheadBytes)
 }
 
 func TestSlowLinkIsReportedAndGetsTheExactLastVersion(t *testing.T) {

@@ -68,7 +68,7 @@ func downloadChange(ctx context.Context, source model.PreviewSource, local *loca
 	if local == nil || local.Number >= view.Version {
 		return change, nil
 	}
-	if !isExact {
+	if !isExact || (local.IsPreview && view.RunState == protocol.RunFinished) { // A refinement starts from the last preview.
 		change, err = findDifference(ctx, source, local, view)
 	}
 	if (isExact || isUnavailable(err)) && !local.IsPreview {

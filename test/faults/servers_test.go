@@ -82,7 +82,7 @@ func TestDeadlineClosesRoundWithOneUpdateOrNone(t *testing.T) {
 	require.NoError(t, f.Workload.RunRound(t.Context(), func(context.Context, int) bool { return false }))
 	single, empty := f.getManifest(1), f.getManifest(2)
 	require.Len(t, single.Updates, 1)
-	require.Less(t, single.Scale, 1.0, "one update must not get the weight of a full round")
+	require.Less(t, single.Scale, 31.0/32, "one update must not get the weight of a full round")
 	require.Empty(t, empty.Updates)
 	require.Equal(t, single.Weights, empty.Weights)
 	f.requireNoViolation()

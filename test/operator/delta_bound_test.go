@@ -23,5 +23,7 @@ func TestPublishedDeltaIsScaledToItsBound(t *testing.T) {
 		squaredNorm += difference * difference
 	}
 	require.Less(t, manifest.Scale, 0.5)
-	require.InEpsilon(t, manifest.Plan.DeltaBound, math.Sqrt(squaredNorm), 1e-3)
+	truncation := manifest.Scale / c.getRun().LastPublication.Scale // The factor is rounded down to 6 bits.
+	require.InDelta(t, 63.0/64, truncation, 1.0/64)
+	require.InEpsilon(t, truncation*manifest.Plan.DeltaBound, math.Sqrt(squaredNorm), 1e-3)
 }

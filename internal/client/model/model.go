@@ -51,9 +51,10 @@ func (m *Model) setVersion(manifest protocol.Manifest, actual digest.Digest) err
 	return nil
 }
 
-// SynchronizeVersion moves the model to version by the cheaper of the delta chain and a checkpoint. After an error the model
-// holds an intermediate version or is not Valid, and another call continues from there.
+// SynchronizeVersion moves the model to version by the cheapest of a refinement, the delta chain and a checkpoint. After an error
+// the model holds an intermediate version or is not Valid, and another call continues from there.
 func (m *Model) SynchronizeVersion(ctx context.Context, source Source, version uint32) error {
+	holdsPreview := m.Valid && m.IsPreview && m.Version == version
 	if m.Valid = m.Valid && !m.IsPreview; m.Valid && m.Version == version {
 		return nil
 	}
@@ -73,6 +74,12 @@ func (m *Model) SynchronizeVersion(ctx context.Context, source Source, version u
 	}
 	if plan.BaseVersion > version || (plan.Checkpoint.Digest.IsZero() && from == nil) {
 		return fmt.Errorf("download plan with base version %d does not lead to version %d", plan.BaseVersion, version)
+	}
+	if holdsPreview && plan.Refinement.Size > 0 {
+		if err := m.refinePreview(ctx, source, plan.Refinement); err != nil {
+			return fmt.Errorf("refine the preview of version %d: %w", version, err)
+		}
+		return nil
 	}
 	if !plan.Checkpoint.Digest.IsZero() {
 		if err := m.loadCheckpoint(ctx, source, plan); err != nil {

@@ -103,3 +103,21 @@ func (m *Model) ApplyStep(ctx context.Context, source Source, step Step, content
 	}
 	return nil
 }
+
+// refinePreview moves the values, which are the preview of m.Version, to that version.
+func (m *Model) refinePreview(ctx context.Context, source Source, refinement protocol.BlobReference) error {
+	manifest, _, err := source.GetManifest(ctx, m.Run, m.Version)
+	if err != nil {
+		return err
+	}
+	content, err := source.OpenCheckpoint(ctx, m.Run, protocol.DownloadPlan{BaseVersion: m.Version, Checkpoint: refinement, IsCompressed: true})
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	actual, err := weights.ApplyRefinement(m.Partitioning, m.Values, content)
+	if err != nil {
+		return err
+	}
+	return m.setVersion(manifest, actual)
+}

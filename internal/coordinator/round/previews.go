@@ -126,6 +126,8 @@ type CompressedCheckpoint struct {
 	Run     protocol.RunID         `json:"run,omitzero"`
 	Version uint32                 `json:"version"`
 	Blob    protocol.BlobReference `json:"blob"`
+	// Refinement leads to Version from its preview.
+	Refinement protocol.BlobReference `json:"refinement,omitzero"`
 }
 
 func (c *CompressedCheckpoint) computeDecision(s *State, _ *Command) (decision, error) {
@@ -133,7 +135,9 @@ func (c *CompressedCheckpoint) computeDecision(s *State, _ *Command) (decision, 
 	if err != nil || run.IsArchived || c.Version <= run.Retained.CompressedEnd.Version {
 		return decision{}, err
 	}
-	return newEffect(func(auditor) { run.Retained.CompressedEnd = CompressedCheckpoint{Version: c.Version, Blob: c.Blob} }), nil
+	return newEffect(func(auditor) {
+		run.Retained.CompressedEnd = CompressedCheckpoint{Version: c.Version, Blob: c.Blob, Refinement: c.Refinement}
+	}), nil
 }
 
 // IsCompressedCheckpointDue reports whether the run has finished with a version that its members hold only as a preview.
@@ -151,12 +155,16 @@ func (r *Run) PlanCompressedDownload(version uint32, from *uint32) (protocol.Dow
 			plan = protocol.DownloadPlan{BaseVersion: checkpoint.Version, Checkpoint: checkpoint.Blob, IsCompressed: true}
 		}
 	}
+	chainSize, _ := r.Retained.getChainSize(plan.BaseVersion, version)
+	if end := r.Retained.CompressedEnd; end.Version == version && end.Refinement.Size < plan.Checkpoint.Size+chainSize {
+		plan.Refinement = end.Refinement
+	}
 	return plan, err
 }
 
 // ListDownloads returns the retained previews, deltas and checkpoints, all of which any member may download.
 func (r *Run) ListDownloads() []protocol.BlobReference {
-	blobs := []protocol.BlobReference{r.Retained.CompressedStart, r.Retained.CompressedEnd.Blob}
+	blobs := []protocol.BlobReference{r.Retained.CompressedStart, r.Retained.CompressedEnd.Blob, r.Retained.CompressedEnd.Refinement}
 	for _, step := range r.Retained.Previews {
 		blobs = append(blobs, step.Blob)
 	}

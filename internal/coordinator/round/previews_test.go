@@ -104,3 +104,18 @@ func TestKeyframesOutlastTwoDownloadsOnTheSlowestLink(t *testing.T) {
 		}
 	}
 }
+
+func TestPlanOffersTheRefinementIfItIsSmallerThanTheCheckpointAndItsDeltas(t *testing.T) {
+	for size, isOffered := range map[int64]bool{29: true, 30: false} {
+		run := &Run{Manifests: make([]digest.Digest, 3), Retained: NewRetained(protocol.BlobReference{Size: 160}, protocol.BlobReference{Size: 10})}
+		run.Retained.Deltas = map[uint32]protocol.BlobReference{1: {Size: 10}, 2: {Size: 10}}
+		refinement := protocol.BlobReference{Size: size}
+		run.Retained.CompressedEnd = CompressedCheckpoint{Version: 2, Blob: protocol.BlobReference{Size: 130}, Refinement: refinement}
+		for version := range uint32(3) {
+			plan, err := run.PlanCompressedDownload(version, nil)
+			require.NoError(t, err)
+			require.Equal(t, isOffered && version == 2, plan.Refinement == refinement)
+		}
+		require.Contains(t, run.ListDownloads(), refinement)
+	}
+}

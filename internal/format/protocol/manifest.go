@@ -40,6 +40,8 @@ type Manifest struct {
 
 	Plan  Plan    `json:"plan,omitzero"`
 	Scale float64 `json:"scale"`
+	// FactorBits, unless 0, is the number of significant bits to which Scale has rounded the factor down.
+	FactorBits int `json:"factor_bits,omitzero"`
 	// Quorum has the other inputs of Scale. It is absent until every coordinator has release 0.5.0, and in an empty round.
 	Quorum Quorum `json:"quorum,omitzero"`
 	// Updates is sorted by member. An empty round has no Updates and no Delta.
@@ -119,4 +121,6 @@ type DownloadPlan struct {
 	Checkpoint BlobReference `json:"checkpoint,omitzero"`
 	// IsCompressed means that Checkpoint has the format of weights.CompressCheckpoint, and comes from RouteDownload.
 	IsCompressed bool `json:"is_compressed,omitzero"`
+	// Refinement, from RouteDownload, replaces the whole plan for a client that holds the preview of the requested version.
+	Refinement BlobReference `json:"refinement,omitzero"`
 }

@@ -10,7 +10,7 @@ const (
 	// RoutePreviewPlan takes ?from=VERSION if the member holds that version's preview. Its response is the first PreviewStep
 	// of the cheapest way to the newest preview, or CodeGone if only the exact version leads there.
 	RoutePreviewPlan Route = "GET /v1/runs/{run}/preview-plan"
-	// RouteDownload returns the blob of a PreviewStep or a compressed checkpoint, and supports Range.
+	// RouteDownload returns the blob of a PreviewStep, a compressed checkpoint or a refinement, and supports Range.
 	RouteDownload Route = "GET /v1/runs/{run}/downloads/{digest}"
 )
 

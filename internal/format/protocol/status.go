@@ -122,7 +122,7 @@ type RoundStatus struct {
 	AwaitsTrainers bool `json:"awaits_trainers,omitzero"`
 }
 
-// Publication describes how a version was merged.
+// Publication describes how a version was merged. Its Scale precedes the rounding to Manifest.FactorBits.
 type Publication struct {
 	SavedCount   int     `json:"saved_count"`
 	Scale        float64 `json:"scale"`

@@ -168,6 +168,7 @@ func BenchmarkPreview(b *testing.B) {
 	version, sums := drawNormalValues(random, p.GetParameterCount(), 200), drawSums(p, random, 4, 0, 6)
 	var difference [][]byte
 	var delta []byte
+	var refinement bytes.Buffer
 	var keyframe [][]byte
 	for _, step := range []struct {
 		name string
@@ -184,6 +185,12 @@ func BenchmarkPreview(b *testing.B) {
 			return err
 		}},
 		{"compress_checkpoint", func() error { return WriteCompressedCheckpoint(io.Discard, version) }},
+		{"write_refinement", func() error { refinement.Reset(); return WriteRefinement(p, &refinement, version, grids) }},
+		{"round_and_apply_refinement", func() (err error) {
+			RoundVersion(p, version, version, grids)
+			_, err = ApplyRefinement(p, version, bytes.NewReader(refinement.Bytes()))
+			return err
+		}},
 		{"apply_difference", func() (err error) {
 			_, err = ApplyDifference(p, version, joinParts(difference), grids)
 			return err

@@ -1,5 +1,11 @@
 package recipe
 
+import "math"
+
+// factorBits costs a round 1.1% of its step on average. Each further bit halves that, and adds one bit per parameter to the
+// download of the result. journal/exact-result.md has the measurements.
+const factorBits = 6
+
 // MergeOutcome describes a closed round after its merge.
 type MergeOutcome struct {
 	Plan                      Plan
@@ -28,4 +34,28 @@ func ComputeRoundScale(outcome MergeOutcome) float64 {
 		scale = min(scale, outcome.Plan.DeltaBound/norm)
 	}
 	return scale
+}
+
+// ChooseFactorBits returns the significant bits of a round's factor, or 0 for all. With few, the weights are multiples of a
+// power of two that is not far below the grid of their preview, so that little is missing from the preview.
+func ChooseFactorBits(plan Plan) int {
+	if plan.PreviewRatio == 0 {
+		return 0
+	}
+	return factorBits
+}
+
+// TruncateFactor rounds factor down to bitCount significant bits, unless bitCount is 0.
+func TruncateFactor(factor float64, bitCount int) float64 {
+	if bitCount == 0 {
+		return factor
+	}
+	fraction, exponent := math.Frexp(factor)
+	return math.Ldexp(math.Floor(math.Ldexp(fraction, bitCount)), exponent-bitCount)
+}
+
+// TruncateScale returns the largest scale up to scale with which the factor of outcome has bitCount significant bits.
+func TruncateScale(outcome MergeOutcome, scale float64, bitCount int) float64 {
+	factor := scale * outcome.Plan.Step / float64(outcome.SavedWeight)
+	return scale * (TruncateFactor(factor, bitCount) / factor)
 }

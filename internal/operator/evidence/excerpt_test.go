@@ -48,6 +48,15 @@ func TestExcerptsProveOnlyTheInclusionOfTheirMember(t *testing.T) {
 	require.Equal(t, 3, summary.UncoveredReceiptCount)
 }
 
+func TestExcerptOfTheWholeRosterMayHaveATruncatedFactor(t *testing.T) {
+	for factorBits, isValid := range map[int]bool{0: false, 6: true} {
+		_, err := publishHistory(t, func(_ *publisher, round *draft) {
+			round.Quorum.RosterWeight, round.FactorBits, round.Scale = 20, factorBits, 32/32.768
+		}).convertToExcerpts(1).verifyEvidence()
+		require.Equal(t, isValid, err == nil, err)
+	}
+}
+
 func TestDishonestClusterIsDetectedInExcerpts(t *testing.T) {
 	for expected, tamper := range map[string]func(p *publisher, round *draft){
 		"does not merge it":           func(_ *publisher, round *draft) { round.Updates = round.Updates[1:] },

@@ -53,6 +53,9 @@ func (v *verifier) verifyScales(ctx context.Context) (roundCount int, _ error) {
 		if err != nil {
 			return 0, fmt.Errorf("round %d: %w", manifest.Version, err)
 		}
+		if expected := recipe.ChooseFactorBits(manifest.Plan); manifest.FactorBits != 0 && manifest.FactorBits != expected {
+			return 0, fmt.Errorf("version %d has factor_bits %d, but its plan gives %d", manifest.Version, manifest.FactorBits, expected)
+		}
 		checkScale := checkManifestScale
 		if manifest.IsExcerpt() {
 			checkScale = checkExcerptScale
@@ -67,14 +70,19 @@ func (v *verifier) verifyScales(ctx context.Context) (roundCount int, _ error) {
 
 func checkManifestScale(manifest protocol.Manifest, sumNorm float64) error {
 	quorum := manifest.Quorum
-	expected := recipe.ComputeRoundScale(recipe.MergeOutcome{
+	outcome := recipe.MergeOutcome{
 		Plan: manifest.Plan, SavedCount: len(manifest.Updates), SavedWeight: manifest.GetSavedWeight(), SumNorm: sumNorm,
 		QuorumCount: quorum.QuorumCount, RosterCount: quorum.RosterCount, RosterWeight: quorum.RosterWeight,
-	})
-	if isEqual := math.Abs(manifest.Scale-expected) <= scaleTolerance*expected; !isEqual {
-		return fmt.Errorf("version %d has scale %g, but its quorum, delta and delta_bound give %g", manifest.Version, manifest.Scale, expected)
 	}
-	return nil
+	computeScale := func(deviation float64) float64 {
+		return recipe.TruncateScale(outcome, (1+deviation)*recipe.ComputeRoundScale(outcome), manifest.FactorBits)
+	}
+	for _, deviation := range []float64{0, -scaleTolerance, scaleTolerance} { // The tolerance can span a step of the truncation.
+		if expected := computeScale(deviation); math.Abs(manifest.Scale-expected) <= scaleTolerance*expected {
+			return nil
+		}
+	}
+	return fmt.Errorf("version %d has scale %g, but its quorum, delta and delta_bound give %g", manifest.Version, manifest.Scale, computeScale(0))
 }
 
 // checkExcerptScale refuses a factor that no set of saved updates gives. It is lowest if the whole roster is saved, and
@@ -89,7 +97,8 @@ func checkExcerptScale(manifest protocol.Manifest, sumNorm float64) error {
 		ownWeight = uint64(update.Weight)
 	}
 	factor, lowest, highest := float64(manifest.GetFactor()), computeFactor(manifest.Quorum.RosterWeight), computeFactor(ownWeight)
-	if isInRange := factor >= lowest*(1-scaleTolerance) && factor <= highest*(1+scaleTolerance); !isInRange {
+	lowest = recipe.TruncateFactor(lowest*(1-scaleTolerance), manifest.FactorBits)
+	if isInRange := factor >= lowest && factor <= highest*(1+scaleTolerance); !isInRange {
 		return fmt.Errorf("version %d has a scale that gives the factor %.6g, but its roster, delta and delta_bound give %.6g to %.6g",
 			manifest.Version, factor, lowest, highest)
 	}

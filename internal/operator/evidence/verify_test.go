@@ -242,6 +242,11 @@ func TestWrongScaleOrStepIsDetected(t *testing.T) {
 	}{
 		{"", func(round *draft) { round.Quorum, round.Scale = belowQuorum, 0.25 }, nil},
 		{"", func(round *draft) { round.Plan.DeltaBound, round.Scale = halfNorm, 0.5 }, nil},
+		// The factor 0.01 / 20 is 32.768 * 2^-16.
+		{"", nil, func(round *draft) { round.FactorBits, round.Scale = 6, 32/32.768 }},
+		{"has scale 0.9765625, but its quorum, delta and delta_bound give 1", nil, func(round *draft) { round.Scale = 32 / 32.768 }},
+		{"has scale 1, but its quorum, delta and delta_bound give 0.97656", nil, func(round *draft) { round.FactorBits = 6 }},
+		{"has factor_bits 1, but its plan gives 6", nil, func(round *draft) { round.FactorBits, round.Scale = 1, 32/32.768 }},
 		{"has scale 1e-12, but its quorum, delta and delta_bound give 1", nil, func(round *draft) { round.Scale = 1e-12 }},
 		{"has scale 0.999", nil, func(round *draft) { round.Scale = 0.999 }},
 		{"has scale 1, but its quorum, delta and delta_bound give 0.25", func(round *draft) { round.Quorum = belowQuorum }, nil},

@@ -281,6 +281,13 @@ func (c *Checker) checkScale(manifest protocol.Manifest) {
 	if descriptor := c.getRound(manifest.Version).descriptor; descriptor != nil && len(manifest.Updates) >= descriptor.QuorumCount {
 		minimum = maximum
 	}
+	if manifest.FactorBits != 0 {
+		truncateScale := func(scale float64) float64 {
+			outcome := recipe.MergeOutcome{Plan: manifest.Plan, SavedWeight: manifest.GetSavedWeight()}
+			return recipe.TruncateScale(outcome, scale, recipe.ChooseFactorBits(manifest.Plan))
+		}
+		minimum, maximum = truncateScale(minimum*(1-scaleTolerance)), truncateScale(maximum*(1+scaleTolerance))
+	}
 	if isValid := manifest.Scale >= minimum*(1-scaleTolerance) && manifest.Scale <= min(1, maximum*(1+scaleTolerance)); !isValid {
 		c.addViolation(WeightedSum, "version %d has scale %g, expected %g to %g", manifest.Version, manifest.Scale, minimum, maximum)
 	}
