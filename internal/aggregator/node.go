@@ -24,6 +24,7 @@ import (
 	"sparsemerge/internal/platform/httpserver"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/monitoring"
+	"sparsemerge/internal/platform/tcp"
 	"sparsemerge/internal/store"
 )
 
@@ -31,8 +32,9 @@ const leasePollInterval = 10 * time.Millisecond
 
 // RunService serves one aggregator until ctx ends.
 func RunService(ctx context.Context, node config.Node, credentials *identity.Credentials, logger *slog.Logger) error {
+	pacer := tcp.NewPacer(node.GetPacedMbit(false))
 	newClient := func(config *tls.Config) *http.Client {
-		return credentials.EnforceRevocations(client.NewHTTPClient(config, client.TransportOptions{Proxy: node.Proxy}))
+		return credentials.EnforceRevocations(client.NewHTTPClient(config, client.TransportOptions{Proxy: node.Proxy, DialContext: pacer.Dial}))
 	}
 	settings := ServerConfig{
 		Name: credentials.Name, Address: node.Address, Coordinators: node.ListCoordinators(), LinkMbit: node.LinkMbit, Logger: logger,
@@ -50,7 +52,9 @@ func RunService(ctx context.Context, node config.Node, credentials *identity.Cre
 			return err
 		}
 		defer lock.Close()
-		if payloads, err = store.OpenStore(store.Config{DataDirectory: node.DataDirectory, Credentials: credentials, Client: settings.PeerClient, Logger: logger}); err != nil {
+		if payloads, err = store.OpenStore(store.Config{
+			DataDirectory: node.DataDirectory, Credentials: credentials, Client: settings.PeerClient, Logger: logger, LinkMbit: node.GetPacedMbit(false),
+		}); err != nil {
 			return err
 		}
 		group.Go(func() error { payloads.RunTasks(ctx); return nil })
@@ -59,7 +63,7 @@ func RunService(ctx context.Context, node config.Node, credentials *identity.Cre
 	server := NewServer(settings)
 	group.Go(func() error { return server.RunHeartbeats(ctx) })
 	group.Go(func() error {
-		return httpserver.ServeNode(ctx, node.Listen, credentials, newHandler(credentials, server, payloads), logger)
+		return httpserver.ServeNode(ctx, node.Listen, pacer, credentials, newHandler(credentials, server, payloads), logger)
 	})
 	return group.Wait()
 }

@@ -204,7 +204,8 @@ func (c *Client) SubmitUpdate(ctx context.Context, run protocol.RunID, update []
 type UploadResult struct {
 	Receipt protocol.Receipt
 	Signed  protocol.Signed[protocol.Receipt]
-	// TransferTime is the duration of the last attempt, without the time for which the replica kept the complete update.
+	// TransferTime is the duration of the last attempt, without the time for which the replica kept it waiting.
+	// It is 0 if the replica has answered without the update.
 	TransferTime time.Duration
 }
 
@@ -251,9 +252,16 @@ func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, upda
 func (c *Client) uploadUpdate(ctx context.Context, address string, stallTimeout time.Duration, isStore bool, run protocol.RunID, update []byte) (result UploadResult, err error) {
 	message, startTime := newRequest(protocol.RouteSubmitUpdate, run), time.Now()
 	message.setContent(update)
+	getSendingTime := func() time.Duration { return time.Since(startTime) }
+	if message.updateDigest = digest.ComputeSHA256(update); message.contentSize >= minimumResumableSize {
+		message.hold = &uploadHold{released: make(chan struct{})}
+		getSendingTime = message.hold.getSendingTime
+	}
 	message.isForCache, message.onResponse = isStore, func(header http.Header, duration time.Duration) {
 		heldSeconds, _ := strconv.ParseFloat(header.Get(protocol.HeaderHeldSeconds), 64) // An absent header means 0.
-		result.TransferTime = duration - protocol.ConvertSeconds(heldSeconds)
+		if getSendingTime() > 0 {
+			result.TransferTime = max(1, duration-protocol.ConvertSeconds(heldSeconds))
+		}
 	}
 	err = c.callReplica(ctx, address, stallTimeout, message, func(content []byte) (err error) {
 		if err = json.Unmarshal(content, &result.Signed); err != nil {
@@ -262,15 +270,15 @@ func (c *Client) uploadUpdate(ctx context.Context, address string, stallTimeout 
 		if result.Receipt, err = result.Signed.VerifyMessage(c.GetKeyChain().GetNewestEpoch().Key); err != nil {
 			return err
 		}
-		if expected := digest.ComputeSHA256(update); result.Receipt.Update != expected {
-			return fmt.Errorf("receipt is for update %s, expected %s", result.Receipt.Update, expected)
+		if result.Receipt.Update != message.updateDigest {
+			return fmt.Errorf("receipt is for update %s, expected %s", result.Receipt.Update, message.updateDigest)
 		}
 		return nil
 	})
 	if path := (transferPath{address: address, isUpload: true}); err == nil {
 		c.recordTransfer(path, transfer{message.contentSize, max(0, result.TransferTime-roundTripAllowance)})
 	} else if ctx.Err() != nil { // An upload that outlasts its round is canceled.
-		c.recordTransfer(path, transfer{message.contentSize, time.Since(startTime)})
+		c.recordTransfer(path, transfer{message.contentSize, getSendingTime()})
 	}
 	return result, err
 }

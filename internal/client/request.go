@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -43,6 +44,9 @@ type request struct {
 	upload         *uploadProgress
 	uploadOffset   int64
 	uploadDuration time.Duration
+	// hold is set for a large update, whose SHA-256 is updateDigest.
+	hold         *uploadHold
+	updateDigest digest.Digest
 	// onResponse, if set, receives the header of a successful response and the time since the attempt got its connection.
 	onResponse func(header http.Header, duration time.Duration)
 }
@@ -125,6 +129,9 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 				keepConnection()
 				keepConnection = context.AfterFunc(ctx, func() { _ = connection.NetConn().Close() })
 			}
+			if message.hold != nil {
+				message.hold.connection.Store(&info.Conn)
+			}
 			connectionTime = time.Now()
 			hasConnection.Store(true)
 			// On a slow link, the first TLS record of a large response takes longer than the view of a search.
@@ -135,6 +142,9 @@ func (c *Client) sendRequest(ctx context.Context, address string, stallTimeout t
 		Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
 			if message.upload != nil {
 				message.upload.confirmOffset(header.Get(protocol.HeaderUploadOffset))
+			}
+			if message.hold != nil && header.Get(protocol.HeaderUploadHold) == "" {
+				message.hold.releaseBody()
 			}
 			// An absent header means 0.
 			intervalSeconds, _ := strconv.ParseFloat(header.Get(protocol.HeaderHeartbeatSeconds), 64)
@@ -192,6 +202,14 @@ func (c *Client) roundTrip(ctx context.Context, address string, message request)
 	}
 	if size := message.contentSize - message.uploadOffset; size > 0 {
 		httpRequest.Body, httpRequest.ContentLength = openBody(ctx, message, size), size
+	}
+	if message.hold != nil {
+		httpRequest.Header.Set(protocol.HeaderUpdateDigest, message.updateDigest.String())
+		if message.uploadOffset == 0 {
+			httpRequest.Body = message.hold.holdBody(ctx, httpRequest.Body, message.contentSize)
+		} else { // The server sends no second release.
+			message.hold.releaseBody()
+		}
 	}
 	if message.upload != nil {
 		httpRequest.Header.Set(protocol.HeaderUpload, message.upload.id)

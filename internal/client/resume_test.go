@@ -57,7 +57,7 @@ func TestUpdateLargerThanAnyConnectionCarriesArrivesOnce(t *testing.T) {
 	var sentBytes, receivedBytes atomic.Int64
 	receipt := createReceipt(t, update)
 	go func() {
-		_ = httpserver.ServeNode(t.Context(), unused.Addr().String(), credentials, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_ = httpserver.ServeNode(t.Context(), unused.Addr().String(), nil, credentials, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			received, _ := io.ReadAll(request.Body)
 			receivedBytes.Add(int64(len(received)))
 			if bytes.Equal(received, update) {

@@ -77,7 +77,13 @@ func (s *admissionService) admitUpload(ctx context.Context, call *apiCall, uploa
 	}
 	var outcome protocol.Outcome
 	if err = a.parseHeader(); err == nil && upload.Digest.IsZero() {
-		answer.Terms, err = a.findTerms(ctx)
+		if answer.Terms, err = a.findTerms(ctx); err == nil && !answer.Terms.IsOpen && !upload.AnnouncedDigest.IsZero() {
+			// A refusal needs the update itself, so that the audit log has the same reason as without the digest.
+			a.upload.Digest = upload.AnnouncedDigest
+			if final, err := a.checkAgainstState(ctx, a.newSave()); err == nil {
+				outcome = final
+			}
+		}
 	} else if err == nil {
 		outcome, err = a.decideUpdate(ctx)
 	}
@@ -90,7 +96,7 @@ func (s *admissionService) admitUpload(ctx context.Context, call *apiCall, uploa
 	if outcome == protocol.OutcomeStale {
 		s.refusals.addStaleUpdate(a.run, call.member)
 	}
-	receipt, err := signMessage(s.keys, protocol.Receipt{Run: a.run, Member: call.member, Round: a.header.Round, Update: upload.Digest, Outcome: outcome})
+	receipt, err := signMessage(s.keys, protocol.Receipt{Run: a.run, Member: call.member, Round: a.header.Round, Update: a.upload.Digest, Outcome: outcome})
 	return placement.Admission{Receipt: receipt}, err
 }
 
@@ -153,14 +159,18 @@ func (a *admission) readTerms(ctx context.Context) (terms placement.Terms, err e
 	return terms, err
 }
 
-// decideUpdate returns no outcome if the update needs the confirmations of its stores.
-func (a *admission) decideUpdate(ctx context.Context) (protocol.Outcome, error) {
-	save := &round.Save{
+func (a *admission) newSave() *round.Save {
+	return &round.Save{
 		Run: a.run, Round: a.header.Round, Member: a.header.Member, PreviousRound: a.header.PreviousRound, Weight: a.header.Weight,
 		Update:     round.SavedUpdate{Digest: a.upload.Digest, Size: int(a.upload.Size), Checksum: a.upload.Checksum},
 		Statistics: round.Statistics{Magnitude: a.header.Magnitude, Norm: a.header.Norm, StepSeconds: a.header.StepSeconds},
 		EntryCount: a.upload.EntryCount,
 	}
+}
+
+// decideUpdate returns no outcome if the update needs the confirmations of its stores.
+func (a *admission) decideUpdate(ctx context.Context) (protocol.Outcome, error) {
+	save := a.newSave()
 	outcome, err := a.checkAgainstState(ctx, save)
 	if protocol.GetCode(err) != "" {
 		// This replica may be behind one that has given the update a receipt. A sender that disconnects must not escape the audit log.

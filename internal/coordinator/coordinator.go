@@ -22,6 +22,7 @@ import (
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/httpserver"
 	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/tcp"
 	"sparsemerge/internal/replica"
 	"sparsemerge/internal/store"
 )
@@ -35,6 +36,8 @@ type Config struct {
 	Node        config.Node
 	Credentials *identity.Credentials
 	Logger      *slog.Logger
+
+	pacer *tcp.Pacer
 }
 
 // coordinator connects the parts of a replica. Each of them has only the parts that it uses.
@@ -70,7 +73,7 @@ func RunService(ctx context.Context, settings Config) error {
 	group, serving := errgroup.WithContext(serving)
 	group.Go(func() error { return c.node.RunLoop(serving) })
 	group.Go(func() error {
-		return httpserver.ServeNode(serving, c.Node.Listen, c.Credentials, c.newHandler(), c.Logger)
+		return httpserver.ServeNode(serving, c.Node.Listen, c.pacer, c.Credentials, c.newHandler(), c.Logger)
 	})
 	group.Go(func() error { c.store.RunTasks(serving); return nil })
 	group.Go(func() error {
@@ -96,6 +99,7 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 	if name, expected := settings.Credentials.Name, identity.FormatNodeName(identity.RoleCoordinator, settings.Node.ID); name != expected {
 		return nil, fmt.Errorf("%s has the certificate of %s, expected that of %s; copy it from the cluster directory", identity.IdentityFile, name, expected)
 	}
+	settings.pacer = tcp.NewPacer(settings.Node.GetPacedMbit(true))
 	c = &coordinator{Config: settings, machine: newMachine(settings.Credentials.CommitRevocations)}
 	c.peers = &peerSet{ownID: c.Node.ID, client: c.newHTTPClient(identity.RoleCoordinator), contacts: &contactTracker{machine: c.machine}}
 	c.node, err = replica.OpenNode(replica.Config{
@@ -135,16 +139,16 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 
 // newHTTPClient returns a client that accepts only servers with the given role.
 func (c Config) newHTTPClient(role identity.Role) *http.Client {
-	return c.Credentials.EnforceRevocations(client.NewHTTPClient(c.Credentials.GetClientTLSForRole(role), client.TransportOptions{Proxy: c.Node.Proxy}))
+	return c.Credentials.EnforceRevocations(client.NewHTTPClient(c.Credentials.GetClientTLSForRole(role), client.TransportOptions{Proxy: c.Node.Proxy, DialContext: c.pacer.Dial}))
 }
 
 // openStore opens the coordinator's own store.
 func (c *coordinator) openStore() (err error) {
 	c.payloads = &payloadReader{machine: c.machine, node: c.node, leases: map[*payloadLease]bool{}}
-	peers := c.Credentials.EnforceRevocations(client.NewHTTPClient(c.Credentials.GetClientTLS(), client.TransportOptions{Proxy: c.Node.Proxy}))
+	peers := c.Credentials.EnforceRevocations(client.NewHTTPClient(c.Credentials.GetClientTLS(), client.TransportOptions{Proxy: c.Node.Proxy, DialContext: c.pacer.Dial}))
 	c.store, err = store.OpenStore(store.Config{
 		DataDirectory: c.Node.DataDirectory, Credentials: c.Credentials, Logger: c.Logger, OpenBlob: c.node.GetStore().OpenFile, ListLeases: c.payloads.listLeases,
-		CountReachedStores: c.countReachedStores, Client: peers,
+		CountReachedStores: c.countReachedStores, Client: peers, LinkMbit: c.Node.GetPacedMbit(true),
 	})
 	c.worker = &merging.Worker{Name: c.Credentials.Name, Client: peers, OpenPayload: c.store.OpenPayload}
 	c.payloads.local = c.store

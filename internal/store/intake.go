@@ -43,6 +43,7 @@ type Intake struct {
 	validations         *semaphore.Weighted
 	validationCoreCount int64
 	slots               uploadSlots
+	turns               turnQueue
 }
 
 // NewIntake returns the intake of store.
@@ -51,7 +52,7 @@ func NewIntake(store *Store) *Intake {
 	return &Intake{
 		store: store, spoolBytes: semaphore.NewWeighted(spoolBudget),
 		streamingSlots: semaphore.NewWeighted(replicationLimit), completeSlots: semaphore.NewWeighted(replicationLimit),
-		validations: semaphore.NewWeighted(coreCount), validationCoreCount: coreCount,
+		validations: semaphore.NewWeighted(coreCount), validationCoreCount: coreCount, turns: turnQueue{head: semaphore.NewWeighted(1)},
 	}
 }
 
@@ -63,8 +64,11 @@ type reception struct {
 	upload  placement.Upload
 	header  protocol.UpdateHeader
 	slot    *uploadSlot
-	// endTime is when the last byte arrived.
-	endTime time.Time
+	// endTime is when the last byte arrived, and queueTime how long the upload has waited for its turn.
+	endTime   time.Time
+	queueTime time.Duration
+	// current ends when a newer upload of the member supersedes this one.
+	current context.Context
 }
 
 // ReceiveUpdate serves protocol.RouteSubmitUpdate, except that the caller writes the receipt or the error.
@@ -74,9 +78,16 @@ func (i *Intake) ReceiveUpdate(writer http.ResponseWriter, request *http.Request
 		HasHeartbeats: httpserver.RequestsHeartbeat(request), Size: request.ContentLength,
 	}}
 	var run protocol.RunID
-	_ = run.UnmarshalText([]byte(request.PathValue("run"))) // The coordinator refuses a malformed id.
+	_ = run.UnmarshalText([]byte(request.PathValue("run")))                                        // The coordinator refuses a malformed id.
+	r.upload.AnnouncedDigest, _ = digest.ParseHex(request.Header.Get(protocol.HeaderUpdateDigest)) // Without one, the body decides.
+	current, supersede := context.WithCancel(request.Context())
+	defer supersede()
+	r.current = current
+	interruptRead := func() {
+		supersede()
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now()) // It fails only on a closed connection.
+	}
 	var err error
-	interruptRead := func() { _ = http.NewResponseController(writer).SetReadDeadline(time.Now()) } // It fails only on a closed connection.
 	if r.slot, err = i.slots.acquireSlot(request.Context(), string(run[:])+string(r.upload.MemberKey), interruptRead); err != nil {
 		return nil, err
 	}
@@ -88,7 +99,7 @@ func (i *Intake) ReceiveUpdate(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return nil, err
 	}
-	writer.Header().Set(protocol.HeaderHeldSeconds, strconv.FormatFloat(time.Since(r.endTime).Seconds(), 'f', 3, 64))
+	writer.Header().Set(protocol.HeaderHeldSeconds, strconv.FormatFloat((r.queueTime+time.Since(cmp.Or(r.endTime, time.Now()))).Seconds(), 'f', 3, 64))
 	return admission.Receipt, nil
 }
 
@@ -99,7 +110,7 @@ func (r *reception) runSteps(ctx context.Context) (placement.Admission, error) {
 		r.upload.Refusal = newIncompleteRefusal(io.ReadFull(r.request.Body, r.upload.Header))
 	}
 	admission, err := r.askCoordinator(ctx)
-	if err != nil {
+	if err != nil || admission.Receipt != nil {
 		return admission, err
 	}
 	if r.header, err = protocol.ParseUpdateHeader(r.upload.Header); err != nil {
@@ -109,11 +120,14 @@ func (r *reception) runSteps(ctx context.Context) (placement.Admission, error) {
 	if err != nil {
 		return admission, err
 	}
+	if admission, err = r.waitForTurn(directory, admission); err != nil || admission.Receipt != nil {
+		return admission, err
+	}
 	spool, err := newSpool(r.intake.spoolBytes, store.config.DataDirectory, r.upload.Size)
 	if err != nil {
 		return admission, err
 	}
-	copies := newReplication(store, directory, spool)
+	copies := newReplication(store, store.GetDirectory(), spool)
 	var slots *semaphore.Weighted
 	closeCopies := sync.OnceFunc(func() {
 		if copies.close(); slots != nil {
@@ -152,6 +166,41 @@ func (r *reception) runSteps(ctx context.Context) (placement.Admission, error) {
 	return r.askCoordinator(ctx)
 }
 
+// waitForTurn starts uploads no faster than the stores' links carry them and their copies. It returns the admission that
+// replaces first, because the round may close meanwhile.
+func (r *reception) waitForTurn(directory placement.Directory, first placement.Admission) (placement.Admission, error) {
+	bytesPerSecond, _ := directory.GetIntake()
+	if bytesPerSecond == 0 {
+		return first, nil
+	}
+	startTime, duration := time.Now(), protocol.ConvertSeconds(float64(r.upload.Size)/bytesPerSecond)
+	hasWaited, err := r.intake.turns.waitForTurn(r.current, duration)
+	if err != nil {
+		return first, newIncompleteRefusal(0, err)
+	}
+	if !hasWaited {
+		return first, nil
+	}
+	admission, err := r.askCoordinator(r.current)
+	if r.queueTime = time.Since(startTime); err != nil || admission.Receipt != nil {
+		r.intake.turns.returnTurn(duration)
+	}
+	return admission, err
+}
+
+// openBody returns the update. An earlier attempt, also at another store, may have left it on this one's disk.
+func (r *reception) openBody() io.ReadCloser {
+	if files, name := r.intake.store.files, r.upload.AnnouncedDigest; files.HasBlob(name) && files.GetSize(name) == r.upload.Size {
+		// The header is signed by this member, so it cannot name another one's update.
+		if prefix, err := files.ReadPrefix(name, int64(protocol.UpdateOverhead)); err == nil && bytes.Equal(prefix, r.upload.Header) {
+			if file, err := files.OpenFile(name); err == nil {
+				return file
+			}
+		}
+	}
+	return io.NopCloser(io.MultiReader(bytes.NewReader(r.upload.Header), r.request.Body))
+}
+
 // askCoordinator returns a refusal as the error. A sender that disconnects does not keep its refusal from the audit log.
 func (r *reception) askCoordinator(ctx context.Context) (placement.Admission, error) {
 	if len(r.upload.Stores) == 0 {
@@ -173,7 +222,8 @@ func newIncompleteRefusal(_ int, err error) *protocol.Refusal {
 
 // receivePayload fills spool, validates its content, and sets the second step's fields of r.upload.
 func (r *reception) receivePayload(spool *spool, terms placement.Terms) error {
-	body := io.MultiReader(bytes.NewReader(r.upload.Header), r.request.Body)
+	body := r.openBody()
+	defer body.Close()
 	if err := spool.receiveContent(func(chunk []byte) error {
 		if refusal := newIncompleteRefusal(io.ReadFull(body, chunk)); refusal != nil {
 			return refusal

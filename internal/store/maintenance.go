@@ -90,7 +90,7 @@ func (s *Store) GetReport() (report placement.Report) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	report.Instance, report.Revision, report.DiskError = s.instance, s.directory.Revision, s.disk.getProblem(s.files.PollHealth())
-	report.UnreachablePeers = s.listUnreachablePeers()
+	report.UnreachablePeers, report.LinkMbit = s.listUnreachablePeers(), s.config.LinkMbit
 	for _, payload := range s.listAbsentPayloads() {
 		if !payload.lostTime.IsZero() {
 			report.LostCount++

@@ -37,6 +37,8 @@ type Config struct {
 	// Client reaches coordinators and aggregators. It must have no overall timeout.
 	Client *http.Client
 	Logger *slog.Logger
+	// LinkMbit is placement.Store.LinkMbit.
+	LinkMbit float64
 	// The functions are set only in a coordinator. OpenBlob opens a payload that names no store.
 	OpenBlob           func(digest.Digest) (*os.File, error)
 	ListLeases         func() []placement.RoundRange

@@ -126,6 +126,9 @@ func (p *Planner) RecordCommit(duration time.Duration) {
 // A link may share its speed between both directions. So the time beyond that at slowest_link_mbit does not count as far as
 // receivedBytes explain it. Otherwise each upload would start earlier in the download, and then be made smaller.
 func (p *Planner) RecordUpload(view client.View, duration time.Duration, receivedBytes int64) {
+	if duration == 0 { // The server has answered without the update.
+		return
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.slowestLinkMbit = view.SlowestLinkMbit

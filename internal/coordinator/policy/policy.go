@@ -58,7 +58,7 @@ func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, key
 	if minimumUpdates > 1 {
 		descriptor.MinimumUpdates, descriptor.MinimumEntries = minimumUpdates, computeMinimumEntries(descriptor.Plan, run.ParameterCount)
 	}
-	scheduleRound(run, next)
+	scheduleRound(run, next, state.Stores)
 	return next
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
 )
 
@@ -35,23 +36,28 @@ const (
 	leadTimeSpread       = 2
 	// largestLateness bounds how many timeouts a late quorum counts as, because the cause may have ended.
 	largestLateness = 4
-	// serverBytesPerSecond, 1 Gbit/s, is the rate at which a round's uploads should end.
-	serverBytesPerSecond = 1000 * bytesPerMegabit
+	// assumedBytesPerSecond, 1 Gbit/s, is the rate at which a round's uploads should end if no store knows its link.
+	assumedBytesPerSecond = 1000 * bytesPerMegabit
 )
 
 // scheduleRound sets the target time and the timeout of next, and selects its uploaders.
-func scheduleRound(run *round.Run, next *round.Round) {
+func scheduleRound(run *round.Run, next *round.Round, stores placement.Directory) {
 	settings, leadTimes, uploadSize := run.Settings, run.LeadTimes, int64(next.Descriptor.Plan.ByteLimit)
 	latestTimeout := getLatestTimeout(next)
 	length := min(protocol.ConvertSeconds(next.Descriptor.RoundSeconds), (latestTimeout-next.Elapsed)*100/timeoutPercent)
 	untilTarget := length
 	next.Uploaders = selectUploaders(run, next)
+	_, intakeRate := stores.GetIntake()
+	intakeTime := protocol.ConvertSeconds(float64(uploadSize) * float64(next.Descriptor.QuorumCount) / cmp.Or(intakeRate, assumedBytesPerSecond))
 	if settings.Overlap && !hasFixedSteps(run) && !settings.PlannedClock {
 		if settings.TrainingSeconds == 0 { // The servers' time since the close is part of the length, if an upload still fits.
 			uploadTime := protocol.ConvertSeconds(getTransferSeconds(run, uploadSize))
 			untilTarget = min(length, max(length-next.Elapsed, uploadTime*leadTimePercent/100, leadTimes.Median*timeoutPercent/100))
 		}
-		intakeTime := protocol.ConvertSeconds(float64(uploadSize) * float64(next.Descriptor.QuorumCount) / serverBytesPerSecond)
+		if intakeRate > 0 { // An earlier target would only make the updates wait for their turns.
+			untilTarget = max(untilTarget, min(intakeTime+leadTimes.Median, (latestTimeout-next.Elapsed)*100/timeoutPercent))
+			length = max(length, untilTarget)
+		}
 		next.Uploaders.TargetSpread = max(0, min(intakeTime, untilTarget-leadTimes.Median))
 	}
 	if settings.LocalSteps == 0 {
@@ -60,7 +66,11 @@ func scheduleRound(run *round.Run, next *round.Round) {
 	next.Uploaders.Timeout = latestTimeout
 	if !settings.PlannedClock {
 		measuredTimeout := min(leadTimes.Longest*leadTimePercent/100, max(minorityTimeoutLimit, leadTimeSpread*leadTimes.Median))
-		next.Uploaders.Timeout = min(latestTimeout, next.Elapsed+max(untilTarget+length*(timeoutPercent-100)/100, measuredTimeout))
+		var queueTime time.Duration
+		if intakeRate > 0 {
+			queueTime = max(0, intakeTime-next.Uploaders.TargetSpread)
+		}
+		next.Uploaders.Timeout = min(latestTimeout, next.Elapsed+queueTime+max(untilTarget+length*(timeoutPercent-100)/100, measuredTimeout))
 		if quorumTime := min(findArrivalTime(run, next.Present, next.Descriptor.QuorumCount), largestLateness*next.Uploaders.Timeout); quorumTime > next.Elapsed+length*timeoutPercent/100 {
 			if leadTimes.Median == 0 { // Most members report no lead time, so this replaces their median.
 				quorumTime *= leadTimeSpread

@@ -20,6 +20,8 @@ type Store struct {
 	Replica uint64 `json:"replica"`
 	// Instance differs after every start of the process, which may have an old or empty disk.
 	Instance string `json:"instance"`
+	// LinkMbit is the speed below which it paces its transfers, or 0.
+	LinkMbit float64 `json:"link_mbit,omitzero"`
 	// IsUnavailable is true while the store does not answer the leader, or cannot write to its disk.
 	IsUnavailable bool `json:"is_unavailable,omitzero"`
 	// IsAbandoned is true once that has lasted so long that the other stores of its replica should fetch its payloads.

@@ -25,6 +25,8 @@ type Report struct {
 	Instance string `json:"instance"`
 	// Revision is that of the directory for which the store knows its payloads. It is 0 until a directory lists Instance.
 	Revision uint64 `json:"revision"`
+	// LinkMbit is that of Store.
+	LinkMbit float64 `json:"link_mbit,omitzero"`
 	protocol.StoreUsage
 	// ReachedStoreCount, for a coordinator, counts the aggregators' stores from which it receives heartbeats.
 	ReachedStoreCount int `json:"reached_store_count,omitzero"`
@@ -87,7 +89,7 @@ func (d Directory) PlanRevision(observation Observation) (next Directory, isChan
 	for index := range next.Stores {
 		store := &next.Stores[index]
 		if response, isFound := responses[store.Name]; isFound {
-			store.Address, store.Replica, store.Instance = response.Address, response.Replica, response.Instance
+			store.Address, store.Replica, store.Instance, store.LinkMbit = response.Address, response.Replica, response.Instance, response.LinkMbit
 		}
 		store.IsUnavailable, store.IsSlow = !isAvailable(store.Name), slices.Contains(observation.SlowAddresses, store.Address)
 		store.IsAbandoned = store.IsUnavailable && (store.IsAbandoned || observation.Abandoned[store.Name])

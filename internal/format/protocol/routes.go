@@ -62,7 +62,7 @@ const (
 	HeaderProtocol = "Sparsemerge-Protocol"
 )
 
-// HeaderHeldSeconds accompanies a receipt. It is the time from the upload's last byte to the decision.
+// HeaderHeldSeconds accompanies a receipt. It is the upload's wait for its turn, and the time from its last byte to the decision.
 const HeaderHeldSeconds = "Sparsemerge-Held-Seconds"
 
 // HeartbeatInterval is the period of the responses that HeaderHeartbeat requests.

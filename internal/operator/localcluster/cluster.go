@@ -36,6 +36,8 @@ type Options struct {
 	AggregatorCount  int
 	// StoreCount is the number of further aggregators that each replica gets as its stores.
 	StoreCount int
+	// LinkMbit is every server's link_mbit, or 0 for the default.
+	LinkMbit float64
 	// Host is the name or address of this machine on which the nodes listen. The default is LoopbackHost.
 	Host string
 	// Binary is the sparsemerge executable. The default is the running executable.
@@ -98,6 +100,11 @@ func CreateCluster(directory string, options Options) (_ *Cluster, err error) {
 	}
 	for index := range options.StoreCount * options.CoordinatorCount {
 		definition.Aggregators[options.AggregatorCount+index].Replica = uint64(index%options.CoordinatorCount + 1)
+	}
+	for _, servers := range [][]config.Server{definition.Coordinators, definition.Aggregators} {
+		for index := range servers {
+			servers[index].LinkMbit = options.LinkMbit
+		}
 	}
 	if err := provision.CreateCluster(directory, definition); err != nil {
 		return nil, err

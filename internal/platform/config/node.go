@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,6 +40,9 @@ type Node struct {
 	// LinkMbit is the speed of the machine's network link.
 	LinkMbit     float64           `toml:"link_mbit,omitzero"`
 	Coordinators map[uint64]string `toml:"coordinators"`
+
+	// isLinkAssumed is true if LinkMbit is the default.
+	isLinkAssumed bool
 }
 
 // LoadNode reads the NodeFile in directory and resolves its defaults and relative paths.
@@ -56,11 +60,22 @@ func LoadNode(directory string) (Node, error) {
 		return Node{}, fmt.Errorf("%s: %w", path, err)
 	}
 	temporaryName := fmt.Sprintf("sparsemerge-%d-%.16s", os.Getuid(), digest.ComputeSHA256([]byte(directory)))
+	node.isLinkAssumed = node.LinkMbit == 0
 	node.Listen, node.LinkMbit = cmp.Or(node.Listen, node.Address), cmp.Or(node.LinkMbit, defaultLinkMbit)
 	node.DataDirectory = resolvePath(directory, cmp.Or(node.DataDirectory, "data"))
 	node.RuntimeDirectory = resolvePath(directory,
 		cmp.Or(node.RuntimeDirectory, os.Getenv(RuntimeDirectoryVariable), filepath.Join(os.TempDir(), temporaryName)))
 	return node, nil
+}
+
+// GetPacedMbit returns the speed below which the node keeps its transfers, or 0 for none. The default of LinkMbit may be far
+// too low, so it applies only where the consensus needs it: on a coordinator that other machines reach.
+func (n Node) GetPacedMbit(isCoordinator bool) float64 {
+	host, _, _ := net.SplitHostPort(n.Address) // LoadNode has validated it.
+	if n.isLinkAssumed && (!isCoordinator || host == "localhost" || net.ParseIP(host).IsLoopback()) {
+		return 0
+	}
+	return n.LinkMbit
 }
 
 // WriteNode replaces the NodeFile in directory.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/wait"
 )
 
@@ -35,6 +36,8 @@ type exchange struct {
 	isResponding, hasReadDeadline, hasWriteDeadline bool
 	// upload is nil unless the request is resumable.
 	upload *upload
+	// isHeld is true while the client waits until the handler reads beyond the header of its update.
+	isHeld atomic.Bool
 
 	// idleDuration is how long the handler has waited for the current progressSize bytes.
 	idleDuration                    time.Duration
@@ -136,6 +139,9 @@ func (e *exchange) SetReadDeadline(deadline time.Time) error {
 }
 
 func (e *exchange) Read(buffer []byte) (int, error) {
+	if e.isHeld.Load() && e.receivedBytes.Load() >= int64(protocol.UpdateOverhead) {
+		e.releaseClient()
+	}
 	for !e.isReceived.Load() && len(buffer) > 0 { // A read deadline after the end of the body would cancel the request.
 		current := e.getAttempt()
 		repeatedCount := e.receivedBytes.Load() - current.offset

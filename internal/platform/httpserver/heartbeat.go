@@ -38,6 +38,7 @@ func (e *exchange) startHeartbeats(request *http.Request) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	waitingCount.Add(1)
+	e.isHeld.Store(request.Header.Get(protocol.HeaderUpdateDigest) != "")
 	startTime, isGet, isAdaptive := time.Now(), request.Method == http.MethodGet, request.Header.Get(protocol.HeaderHeartbeat) == protocol.AdaptiveHeartbeat
 	e.heartbeat = time.AfterFunc(protocol.HeartbeatInterval, func() {
 		e.mutex.Lock()
@@ -50,6 +51,10 @@ func (e *exchange) startHeartbeats(request *http.Request) {
 			writer.Header().Set(protocol.HeaderUploadOffset, strconv.FormatInt(e.receivedBytes.Load(), 10))
 			defer writer.Header().Del(protocol.HeaderUploadOffset)
 		}
+		if e.isHeld.Load() {
+			writer.Header().Set(protocol.HeaderUploadHold, "1")
+			defer writer.Header().Del(protocol.HeaderUploadHold)
+		}
 		if delay := GetLoadDelay(); isAdaptive && delay > 0 {
 			interval += delay
 			writer.Header().Set(protocol.HeaderHeartbeatSeconds, strconv.FormatFloat(interval.Seconds(), 'f', 3, 64))
@@ -61,6 +66,15 @@ func (e *exchange) startHeartbeats(request *http.Request) {
 	})
 }
 
+// releaseClient sends the first heartbeat without protocol.HeaderUploadHold at once.
+func (e *exchange) releaseClient() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isHeld.Store(false); !e.isResponding {
+		e.heartbeat.Reset(0)
+	}
+}
+
 // startResponse ends the heartbeats, and returns the attempt that receives the response.
 func (e *exchange) startResponse() *attempt {
 	e.mutex.Lock()
@@ -68,6 +82,9 @@ func (e *exchange) startResponse() *attempt {
 	if !e.isResponding && e.heartbeat != nil {
 		e.heartbeat.Stop()
 		waitingCount.Add(-1)
+		if e.isHeld.Load() { // Otherwise net/http would first wait for the rest of the body.
+			e.attempt.writer.Header().Set("Connection", "close")
+		}
 	}
 	e.isResponding = true
 	return e.attempt

@@ -32,7 +32,7 @@ const (
 
 // ServeNode serves handler on address until ctx ends, and then closes every connection; clients retry elsewhere.
 // Every request has the idle timeouts and heartbeats of an exchange, and every upload can resume.
-func ServeNode(ctx context.Context, address string, credentials *identity.Credentials, handler http.Handler, logger *slog.Logger) error {
+func ServeNode(ctx context.Context, address string, pacer *tcp.Pacer, credentials *identity.Credentials, handler http.Handler, logger *slog.Logger) error {
 	var descriptorLimit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptorLimit); err != nil {
 		return fmt.Errorf("read the limit on open files: %w", err)
@@ -41,7 +41,7 @@ func ServeNode(ctx context.Context, address string, credentials *identity.Creden
 	if err != nil {
 		return fmt.Errorf("listen on %s: %w", address, err)
 	}
-	return serveListener(ctx, socket, int(min(descriptorLimit.Cur, math.MaxInt32)), credentials, handler, logger)
+	return serveListener(ctx, pacer.PaceListener(socket), int(min(descriptorLimit.Cur, math.MaxInt32)), credentials, handler, logger)
 }
 
 func serveListener(ctx context.Context, socket net.Listener, descriptorLimit int, credentials *identity.Credentials, handler http.Handler, logger *slog.Logger) error {

@@ -113,7 +113,9 @@ func StartSession(ctx context.Context, options Options) (_ *Session, err error) 
 
 func (s *Session) startCluster(ctx context.Context) (err error) {
 	options := &s.options
-	clusterOptions := localcluster.Options{CoordinatorCount: options.CoordinatorCount, AggregatorCount: options.AggregatorCount, StoreCount: options.StoreCount, Binary: options.Binary}
+	clusterOptions := localcluster.Options{
+		CoordinatorCount: options.CoordinatorCount, AggregatorCount: options.AggregatorCount, StoreCount: options.StoreCount, Binary: options.Binary, LinkMbit: options.ServerMbit,
+	}
 	if options.NeedsEmulatedNetwork() {
 		if options.Network, err = wan.NewNetwork(cmp.Or(options.MTU, wan.DefaultMTU)); err != nil {
 			return err

@@ -39,7 +39,7 @@ func (b *Testbed) ServeWrongSums(target *Target) (answered <-chan struct{}, heal
 	var group errgroup.Group
 	group.Go(func() error { return server.RunHeartbeats(ctx) })
 	group.Go(func() error {
-		return httpserver.ServeNode(ctx, target.Node.Address, credentials, handler, logger)
+		return httpserver.ServeNode(ctx, target.Node.Address, nil, credentials, handler, logger)
 	})
 	return answeredContext.Done(), func() error {
 		cancel()

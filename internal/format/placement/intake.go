@@ -1,0 +1,27 @@
+package placement
+
+const (
+	bytesPerMegabit = 125_000
+	// intakeShare of a link carries payloads. The rest is for packet headers, the log and small requests.
+	intakeShare = 0.85
+)
+
+// GetIntake returns the bytes per second of uploads that each store may start, and that all of them take together. No link
+// is overloaded at that rate. Both are 0 if no store that takes payloads knows its link. See journal/pacing.md.
+func (d Directory) GetIntake() (storeRate, clusterRate float64) {
+	targets, fewestStoreCount := d.ListTargets(), len(d.Stores)
+	for _, stores := range targets {
+		fewestStoreCount = min(fewestStoreCount, len(stores))
+		for _, store := range stores {
+			// For each of its own uploads, a store receives one of every other replica. An aggregator also receives slices.
+			transferCount := len(targets)
+			if !store.IsCoordinator() {
+				transferCount++
+			}
+			if rate := intakeShare * store.LinkMbit * bytesPerMegabit / float64(transferCount); rate > 0 && (storeRate == 0 || rate < storeRate) {
+				storeRate = rate
+			}
+		}
+	}
+	return storeRate, storeRate * float64(fewestStoreCount*len(targets))
+}

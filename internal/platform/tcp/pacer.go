@@ -1,0 +1,69 @@
+package tcp
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// pacedShare of a link leaves the rest to the headers of TCP, IP and Ethernet, and to acknowledgements.
+	pacedShare = 0.9
+	// pacedWriteSize is the largest TLS record with its header. A write below half of it does not wait.
+	pacedWriteSize = 16<<10 + 32
+)
+
+// Pacer keeps all that a server sends below the speed of its link, so that no queue in the network delays or drops small
+// messages. Connections take turns with their large writes. A small write counts, but does not wait. See journal/pacing.md.
+// A nil Pacer limits nothing.
+type Pacer struct{ limiter *rate.Limiter }
+
+// NewPacer returns nil if linkMbit is 0.
+func NewPacer(linkMbit float64) *Pacer {
+	if linkMbit == 0 {
+		return nil
+	}
+	bytesPerSecond := pacedShare * linkMbit * bytesPerMegabit
+	return &Pacer{rate.NewLimiter(rate.Limit(bytesPerSecond), max(pacedWriteSize, int(bytesPerSecond*burstTime.Seconds())))}
+}
+
+// Dial has the signature of net.Dialer.DialContext.
+func (p *Pacer) Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	return p.paceConnection(Dial(ctx, network, address))
+}
+
+// PaceListener returns a listener whose connections are behind the Pacer.
+func (p *Pacer) PaceListener(listener net.Listener) net.Listener { return pacedListener{listener, p} }
+
+func (p *Pacer) paceConnection(connection net.Conn, err error) (net.Conn, error) {
+	if p == nil || err != nil {
+		return connection, err
+	}
+	return &pacedConnection{connection, p.limiter}, nil
+}
+
+type pacedListener struct {
+	net.Listener
+	pacer *Pacer
+}
+
+func (l pacedListener) Accept() (net.Conn, error) { return l.pacer.paceConnection(l.Listener.Accept()) }
+
+type pacedConnection struct {
+	net.Conn
+	limiter *rate.Limiter
+}
+
+func (c *pacedConnection) Write(content []byte) (total int, err error) {
+	for total < len(content) && err == nil {
+		count := min(len(content)-total, pacedWriteSize)
+		if delay := c.limiter.ReserveN(time.Now(), count).Delay(); count >= pacedWriteSize/2 {
+			time.Sleep(delay)
+		}
+		count, err = c.Conn.Write(content[total : total+count])
+		total += count
+	}
+	return total, err
+}
