@@ -24,6 +24,8 @@ import (
 
 const (
 	chunkIndexCacheSize = 64
+	// A member's download has about the size of an update. downloadPercent of that leaves the caches some slack.
+	downloadPercent = 120
 	// revocationPollInterval is the period at which a revocation checks the caches' acknowledgements.
 	revocationPollInterval = 10 * time.Millisecond
 )
@@ -62,27 +64,31 @@ func isCacheable(run *round.Run) bool {
 }
 
 // assignCaches returns view.Caches. The coordinators offer half of their links, if the caches cannot serve every member at the
-// speed that the rounds are planned for.
+// speed that the rounds are planned for. If the uploads make the rounds longer, that speed is lower.
 func (o *cacheOrigin) assignCaches(view protocol.View, linkMbit float64) []string {
-	var memberCount int
+	var demandMbit float64
 	isCached := true
 	o.machine.readState(func(state *round.State) {
 		run := state.GetCurrentRun(view.Experiment)
-		memberCount, isCached = len(state.Members), run == nil || run.Members == nil
+		demandMbit, isCached = float64(len(state.Members))*view.SlowestLinkMbit, run == nil || run.Members == nil
+		if _, intakeRate := state.Stores.GetIntake(); intakeRate > 0 && run != nil {
+			demandMbit = min(demandMbit, downloadPercent/float64(run.Settings.QuorumPercent)*intakeRate/bytesPerMegabit)
+		}
 	})
 	if !isCached {
 		return nil
 	}
-	return mergepool.AssignCaches(o.pool.ListCaches(), view.Member.ID, float64(memberCount)*view.SlowestLinkMbit, float64(len(o.listCoordinators()))*linkMbit/2)
+	return mergepool.AssignCaches(o.pool.ListCaches(), view.Member.ID, demandMbit, float64(len(o.listCoordinators()))*linkMbit/2)
 }
 
-// limitDownload keeps half of the link for the log, the publications and the caches' fills, while there are rounds and caches.
-func (o *cacheOrigin) limitDownload(content io.ReadSeeker) io.ReadSeeker {
+// limitDownload gives the members half of the link while there are rounds and caches. By their number of connections, they
+// would otherwise take all of it from the publications and the caches' fills.
+func (o *cacheOrigin) limitDownload(role identity.Role, content io.ReadSeeker) io.ReadSeeker {
 	var hasRound bool
 	o.machine.readState(func(state *round.State) {
 		hasRound = slices.ContainsFunc(state.Runs, func(run *round.Run) bool { return run.Round != nil && isCacheable(run) })
 	})
-	if hasRound && slices.ContainsFunc(o.pool.ListCaches(), func(cache mergepool.Cache) bool { return cache.IsHealthy }) {
+	if role == identity.RoleMember && hasRound && slices.ContainsFunc(o.pool.ListCaches(), func(cache mergepool.Cache) bool { return cache.IsHealthy }) {
 		return o.downloads.LimitReader(content)
 	}
 	return content

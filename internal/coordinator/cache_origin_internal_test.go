@@ -67,9 +67,10 @@ func newOriginWithRun(t *testing.T) (*cacheOrigin, *round.Run) {
 func TestDownloadsGetHalfOfTheLinkWhileThereAreRoundsAndCaches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		origin, run := newOriginWithRun(t)
+		role := identity.RoleMember
 		requireSeconds := func(expected float64) {
 			startTime := time.Now()
-			_, err := io.Copy(io.Discard, origin.limitDownload(bytes.NewReader(make([]byte, 1_000_000))))
+			_, err := io.Copy(io.Discard, origin.limitDownload(role, bytes.NewReader(make([]byte, 1_000_000))))
 			require.NoError(t, err)
 			require.InDelta(t, expected, time.Since(startTime).Seconds(), 0.05)
 		}

@@ -63,7 +63,7 @@ func (o *cacheOrigin) serveBlob(call *apiCall, name digest.Digest) error {
 		return err
 	}
 	defer file.Close()
-	serveContent(call, name, o.limitDownload(file))
+	serveContent(call, name, o.limitDownload(call.peer.Role, file))
 	return nil
 }
 

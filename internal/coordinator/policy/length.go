@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sparsemerge/internal/coordinator/round"
+	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/learning/statistics"
 )
@@ -50,8 +51,20 @@ func getTransferSeconds(run *round.Run, size int64) float64 {
 	return float64(size) / bytesPerMegabit / run.Settings.SlowestLinkMbit
 }
 
+// computeIntakeTime returns the time in which the stores' links carry the quorum of next, or 0 if no store knows its link.
+func computeIntakeTime(next *round.Round, stores placement.Directory) time.Duration {
+	if _, bytesPerSecond := stores.GetIntake(); bytesPerSecond > 0 {
+		return protocol.ConvertSeconds(getQuorumBytes(next) / bytesPerSecond)
+	}
+	return 0
+}
+
+func getQuorumBytes(next *round.Round) float64 {
+	return float64(next.Descriptor.Plan.ByteLimit) * float64(next.Descriptor.QuorumCount)
+}
+
 // computeRoundLength returns how long a member on the slowest supported link trains in next, and how long next lasts.
-func computeRoundLength(run *round.Run, next *round.Round) (trainingSeconds, roundSeconds float64) {
+func computeRoundLength(run *round.Run, next *round.Round, stores placement.Directory) (trainingSeconds, roundSeconds float64) {
 	settings, uploadSize := run.Settings, int64(next.Descriptor.Plan.ByteLimit)
 	deltaSize := findDeltaSize(run)
 	if deltaSize == 0 && settings.TrainingSeconds == 0 {
@@ -79,7 +92,7 @@ func computeRoundLength(run *round.Run, next *round.Round) (trainingSeconds, rou
 	}
 	if roundSeconds = trainingSeconds + transferSeconds; settings.Overlap && !isFixed {
 		if roundSeconds = max(trainingSeconds, transferSeconds); !settings.PlannedClock {
-			roundSeconds = max(roundSeconds, run.LeadTimes.Median.Seconds())
+			roundSeconds = max(roundSeconds, run.LeadTimes.Median.Seconds(), computeIntakeTime(next, stores).Seconds())
 		}
 	}
 	return trainingSeconds, min(max(roundSeconds, getTransferSeconds(run, deltaSize)/largestDeltaShare), longestSeconds)

@@ -49,7 +49,7 @@ func PlanRound(state *round.State, run *round.Run, sinceClose time.Duration, key
 	descriptor, input := &next.Descriptor, buildRecipeInput(run, next, weights)
 	input.Limit = computeLimit(run, next, minimumUpdates)
 	descriptor.Plan = planLearning(settings.Learning, run.Recipe, input)
-	descriptor.TrainingSeconds, descriptor.RoundSeconds = computeRoundLength(run, next)
+	descriptor.TrainingSeconds, descriptor.RoundSeconds = computeRoundLength(run, next, state.Stores)
 	descriptor.RemainingRounds = countRemainingRounds(run, descriptor.RoundSeconds)
 	input.TotalRoundCount = run.TrainedRoundCount + descriptor.RemainingRounds
 	descriptor.Plan = planLearning(settings.Learning, run.Recipe, input)

@@ -47,18 +47,18 @@ func scheduleRound(run *round.Run, next *round.Round, stores placement.Directory
 	length := min(protocol.ConvertSeconds(next.Descriptor.RoundSeconds), (latestTimeout-next.Elapsed)*100/timeoutPercent)
 	untilTarget := length
 	next.Uploaders = selectUploaders(run, next)
-	_, intakeRate := stores.GetIntake()
-	intakeTime := protocol.ConvertSeconds(float64(uploadSize) * float64(next.Descriptor.QuorumCount) / cmp.Or(intakeRate, assumedBytesPerSecond))
+	intakeTime := computeIntakeTime(next, stores)
 	if settings.Overlap && !hasFixedSteps(run) && !settings.PlannedClock {
 		if settings.TrainingSeconds == 0 { // The servers' time since the close is part of the length, if an upload still fits.
 			uploadTime := protocol.ConvertSeconds(getTransferSeconds(run, uploadSize))
 			untilTarget = min(length, max(length-next.Elapsed, uploadTime*leadTimePercent/100, leadTimes.Median*timeoutPercent/100))
 		}
-		if intakeRate > 0 { // An earlier target would only make the updates wait for their turns.
+		if intakeTime > 0 { // An earlier target would only make the updates wait for their turns.
 			untilTarget = max(untilTarget, min(intakeTime+leadTimes.Median, (latestTimeout-next.Elapsed)*100/timeoutPercent))
 			length = max(length, untilTarget)
 		}
-		next.Uploaders.TargetSpread = max(0, min(intakeTime, untilTarget-leadTimes.Median))
+		spread := cmp.Or(intakeTime, protocol.ConvertSeconds(getQuorumBytes(next)/assumedBytesPerSecond))
+		next.Uploaders.TargetSpread = max(0, min(spread, untilTarget-leadTimes.Median))
 	}
 	if settings.LocalSteps == 0 {
 		next.Target = next.Elapsed + untilTarget
@@ -66,10 +66,7 @@ func scheduleRound(run *round.Run, next *round.Round, stores placement.Directory
 	next.Uploaders.Timeout = latestTimeout
 	if !settings.PlannedClock {
 		measuredTimeout := min(leadTimes.Longest*leadTimePercent/100, max(minorityTimeoutLimit, leadTimeSpread*leadTimes.Median))
-		var queueTime time.Duration
-		if intakeRate > 0 {
-			queueTime = max(0, intakeTime-next.Uploaders.TargetSpread)
-		}
+		queueTime := max(0, intakeTime-next.Uploaders.TargetSpread) // The updates of equal targets wait for their turns.
 		next.Uploaders.Timeout = min(latestTimeout, next.Elapsed+queueTime+max(untilTarget+length*(timeoutPercent-100)/100, measuredTimeout))
 		if quorumTime := min(findArrivalTime(run, next.Present, next.Descriptor.QuorumCount), largestLateness*next.Uploaders.Timeout); quorumTime > next.Elapsed+length*timeoutPercent/100 {
 			if leadTimes.Median == 0 { // Most members report no lead time, so this replaces their median.
