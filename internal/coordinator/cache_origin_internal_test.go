@@ -17,6 +17,7 @@ import (
 	"sparsemerge/internal/coordinator/mergepool"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
+	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
 	"sparsemerge/internal/platform/config"
@@ -78,9 +79,26 @@ func TestDownloadsGetHalfOfTheLinkWhileThereAreRoundsAndCaches(t *testing.T) {
 		requireSeconds(0)
 		require.NoError(t, origin.pool.RecordHeartbeat(shard.Heartbeat{Address: "cache:1", Instance: "first", LinkMbit: 1}, &x509.Certificate{DNSNames: []string{"cache"}}))
 		requireSeconds(1)
-		run.Round = nil
+		role = identity.RoleOperator
+		requireSeconds(0)
+		role, run.Round = identity.RoleMember, nil
 		requireSeconds(0)
 	})
+}
+
+func TestCoordinatorsServeNoDownloadsIfTheCachesOutpaceTheUploads(t *testing.T) {
+	origin, run := newOriginWithRun(t)
+	run.Settings.QuorumPercent, origin.machine.state.Members = 60, make([]*round.Member, 400)
+	origin.listCoordinators = func() []string { return []string{"coordinator:1"} }
+	require.NoError(t, origin.pool.RecordHeartbeat(shard.Heartbeat{Address: "cache:1", Instance: "first", LinkMbit: 1000}, &x509.Certificate{DNSNames: []string{"cache"}}))
+	for linkMbit, isExpected := range map[float64]bool{300: false, 1000: true} {
+		origin.machine.state.Stores = placement.Directory{ReplicaCount: 1, Stores: []placement.Store{{Name: "coordinator-1", Replica: 1, LinkMbit: linkMbit}}}
+		usesCoordinator := false
+		for member := range uint32(400) {
+			usesCoordinator = usesCoordinator || origin.assignCaches(protocol.View{SlowestLinkMbit: 5, Member: protocol.MemberView{ID: member}}, linkMbit) == nil
+		}
+		require.Equal(t, isExpected, usesCoordinator, "link_mbit = %g", linkMbit)
+	}
 }
 
 func TestCachesMayFetchAPreparedDownloadBeforeItsCommit(t *testing.T) {

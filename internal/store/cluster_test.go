@@ -141,6 +141,10 @@ func (c *testCluster) signUpdate(round, member uint32, level int32) []byte {
 func (c *testCluster) uploadUpdate(intake *Intake, body io.Reader, size int, isStale bool) (last placement.Upload, _ error) {
 	request := httptest.NewRequestWithContext(c.Context(), http.MethodPost, "/", body)
 	request.ContentLength = int64(size)
+	return c.receiveRequest(intake, request, isStale)
+}
+
+func (c *testCluster) receiveRequest(intake *Intake, request *http.Request, isStale bool) (last placement.Upload, _ error) {
 	_, err := intake.ReceiveUpdate(httptest.NewRecorder(), request, func(_ context.Context, upload placement.Upload) (placement.Admission, error) {
 		if last = upload; len(upload.Stores) > 0 || isStale && !upload.Digest.IsZero() {
 			return placement.Admission{Receipt: new(protocol.Signed[protocol.Receipt])}, nil

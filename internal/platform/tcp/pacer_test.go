@@ -1,0 +1,55 @@
+package tcp
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+type countingConnection struct {
+	net.Conn
+	byteCount *atomic.Int64
+}
+
+func (c countingConnection) Write(content []byte) (int, error) {
+	c.byteCount.Add(int64(len(content)))
+	return len(content), nil
+}
+
+func TestLargeWritesStayBelowTheLinkAndSmallOnesDoNotWait(t *testing.T) {
+	for _, linkMbit := range []float64{1, 80, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			const connectionCount, seconds = 10, 20
+			linkBytesPerSecond := linkMbit * bytesPerMegabit
+			content := make([]byte, int(linkBytesPerSecond)/connectionCount/10+pacedWriteSize)
+			pacer, startTime := NewPacer(linkMbit), time.Now()
+			var byteCount atomic.Int64
+			connect := func() net.Conn {
+				connection, err := pacer.paceConnection(countingConnection{byteCount: &byteCount}, nil)
+				require.NoError(t, err)
+				return connection
+			}
+			var writers sync.WaitGroup
+			defer writers.Wait()
+			for range connectionCount {
+				writers.Go(func() {
+					for connection := connect(); time.Since(startTime) < seconds*time.Second; {
+						_, _ = connection.Write(content)
+					}
+				})
+			}
+			for second := 1; second <= seconds; second++ {
+				time.Sleep(time.Second)
+				_, err := connect().Write(make([]byte, 2000))
+				require.NoError(t, err)
+				require.Equal(t, time.Duration(second)*time.Second, time.Since(startTime))
+			}
+			require.InDelta(t, 0.9, float64(byteCount.Load())/linkBytesPerSecond/seconds, 0.02)
+		})
+	}
+}
