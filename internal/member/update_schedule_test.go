@@ -37,7 +37,7 @@ func newReferenceRound(t *testing.T, mode TrainerMode, uploadTime time.Duration)
 	a.store.trainer.recordRequest(true)
 	a.store.trainer.beginTaskRequest(mode)
 	a.planner.RecordSubmission(400 * time.Millisecond)
-	a.planner.RecordUpload(view.View, uploadTime, 0)
+	a.planner.RecordUpload(view.View, uploadTime, view.Round.Plan.ByteLimit, 0)
 	a.planner.SetStepSeconds(1)
 	return a, current, view
 }

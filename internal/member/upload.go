@@ -111,7 +111,7 @@ func (u *uploader) uploadOutbox(ctx context.Context, view *timedView) error {
 			receivedBytes = 0
 		}
 		u.planner.RecordCommit(time.Since(startTime) - result.TransferTime)
-		u.planner.RecordUpload(view.View, result.TransferTime, receivedBytes)
+		u.planner.RecordUpload(view.View, result.TransferTime, len(update.Content), receivedBytes)
 	}
 	receipt := result.Receipt
 	if receipt.Outcome != protocol.OutcomeSaved && receipt.Outcome != protocol.OutcomeStale {

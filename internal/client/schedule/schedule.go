@@ -32,6 +32,8 @@ const (
 	leadMargin = 1.25
 	// largestCommitFraction of a round bounds the time that counts as a commit, which can include a wait for other members.
 	largestCommitFraction = 0.1
+	// smallestMeasuredShare keeps the latency of a nearly empty update from looking like a slow link.
+	smallestMeasuredShare = 0.5
 	// roundGrowth is how much longer than the last round a lagging member asks the next to be.
 	roundGrowth = 1.25
 	// An update is made smaller, at most by largestUpdateDivisor, if its bytes take over uploadShare of a round, over
@@ -120,19 +122,20 @@ func (p *Planner) RecordCommit(duration time.Duration) {
 	p.commitSeconds.addSample(duration.Seconds())
 }
 
-// RecordUpload records the transfer time of an update in the round of view. It uses the
-// byte limit and not the update's size, because the latency of a nearly empty update would look like a slow link.
+// RecordUpload records the transfer time of an update of sentBytes in the round of view. Uploads are planned for the byte
+// limit, because the round waits for its largest updates. An update counts as at least smallestMeasuredShare of that limit.
 //
 // A link may share its speed between both directions. So the time beyond that at slowest_link_mbit does not count as far as
 // receivedBytes explain it. Otherwise each upload would start earlier in the download, and then be made smaller.
-func (p *Planner) RecordUpload(view client.View, duration time.Duration, receivedBytes int64) {
+func (p *Planner) RecordUpload(view client.View, duration time.Duration, sentBytes int, receivedBytes int64) {
 	if duration == 0 { // The server has answered without the update.
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.slowestLinkMbit = view.SlowestLinkMbit
-	seconds, size := max(0, duration.Seconds()-p.getLatencySeconds()), float64(max(1, p.computeByteLimit(view.Round)))
+	seconds := max(0, duration.Seconds()-p.getLatencySeconds())
+	size := max(1, float64(sentBytes), smallestMeasuredShare*float64(p.computeByteLimit(view.Round)))
 	if bytesPerSecond := bytesPerMegabit * view.SlowestLinkMbit; receivedBytes > 0 {
 		seconds = min(seconds, max(size/bytesPerSecond, seconds-float64(receivedBytes)/bytesPerSecond))
 	}
@@ -142,7 +145,7 @@ func (p *Planner) RecordUpload(view client.View, duration time.Duration, receive
 // RecordInterruptedUpload is RecordUpload for an upload that its round's publication ended after duration. A link that is
 // too slow for the estimate would otherwise never complete an upload, and so never be measured.
 func (p *Planner) RecordInterruptedUpload(view client.View, duration time.Duration) {
-	p.RecordUpload(view, max(p.getUploadTime(view), 2*duration), 0)
+	p.RecordUpload(view, max(p.getUploadTime(view), 2*duration), p.PlanByteLimit(view.Round), 0)
 }
 
 // getUploadTime assumes slowest_link_mbit until an upload has been measured.

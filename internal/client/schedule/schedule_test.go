@@ -29,7 +29,7 @@ func planSeconds(planner *Planner, targetSeconds, remainingSeconds float64, view
 func TestTrainingEndsWhenTheUploadMustStart(t *testing.T) {
 	var planner Planner
 	require.InDelta(t, 85-4-2, planSeconds(&planner, 85, 600, 4*time.Second), 1e-6)
-	planner.RecordUpload(createView(byteLimit/2), 100*time.Millisecond, 0)
+	planner.RecordUpload(createView(byteLimit/2), 100*time.Millisecond, byteLimit/2, 0)
 	planner.RecordSubmission(time.Second)
 	require.InDelta(t, 85-4-0.2-1, planSeconds(&planner, 85, 600, 4*time.Second), 1e-6)
 }
@@ -37,11 +37,19 @@ func TestTrainingEndsWhenTheUploadMustStart(t *testing.T) {
 func TestEstimateIgnoresOneOutlierAndFollowsALastingChange(t *testing.T) {
 	var planner Planner
 	for range 20 {
-		planner.RecordUpload(createView(byteLimit), time.Second, 0)
+		planner.RecordUpload(createView(byteLimit), time.Second, byteLimit, 0)
 	}
 	for _, expected := range []float64{1, 1, 30} {
-		planner.RecordUpload(createView(byteLimit), 30*time.Second, 0)
+		planner.RecordUpload(createView(byteLimit), 30*time.Second, byteLimit, 0)
 		require.InDelta(t, expected, planner.GetLeadTime(createView(byteLimit)).Seconds(), 1e-6)
+	}
+}
+
+func TestUploadIsPlannedForTheByteLimitAfterSmallerUpdates(t *testing.T) {
+	for share, expectedSeconds := range map[float64]float64{1: 2, 0.8: 2, 0.5: 2, 0.1: 0.4} {
+		var planner Planner
+		planner.RecordUpload(createView(byteLimit), protocol.ConvertSeconds(2*share), int(share*byteLimit), 0)
+		require.InDelta(t, expectedSeconds, planner.GetLeadTime(createView(byteLimit)).Seconds(), 1e-6, "share %g", share)
 	}
 }
 
@@ -91,7 +99,7 @@ func TestOnlyASlowLinkMakesTheUpdateSmaller(t *testing.T) {
 		for range 10 {
 			planner.RecordRoundTrip(protocol.ConvertSeconds(test.roundTripSeconds))
 			transferSeconds := float64(planner.PlanByteLimit(view.Round)) / bytesPerMegabit / test.mbit
-			planner.RecordUpload(view, protocol.ConvertSeconds(2*test.roundTripSeconds+transferSeconds), 0)
+			planner.RecordUpload(view, protocol.ConvertSeconds(2*test.roundTripSeconds+transferSeconds), planner.PlanByteLimit(view.Round), 0)
 		}
 		require.InDelta(t, test.expectedShare, float64(planner.PlanByteLimit(view.Round))/byteLimit, 0.001, name)
 	}
@@ -102,7 +110,7 @@ func TestOnlyALaggingMemberAsksForLongerRounds(t *testing.T) {
 	view := createView(byteLimit)
 	view.Version, view.Round.RoundSeconds = 10, 8
 	require.Zero(t, planner.GetReportedLeadTime(view, 9))
-	planner.RecordUpload(view, time.Second, 0)
+	planner.RecordUpload(view, time.Second, byteLimit, 0)
 	require.Equal(t, time.Second, planner.GetReportedLeadTime(view, 9))
 	require.Equal(t, 10*time.Second, planner.GetReportedLeadTime(view, 8))
 }
@@ -118,6 +126,6 @@ func TestDownloadOnASharedLinkMakesTheUploadNeitherEarlierNorSmaller(t *testing.
 		startSeconds := planner.PlanUpload(view, 0).Seconds()
 		require.InDelta(t, 1.6, startSeconds, 1e-6)
 		require.Equal(t, byteLimit, planner.PlanByteLimit(view.Round))
-		planner.RecordUpload(view, protocol.ConvertSeconds(4-startSeconds), int64((2-startSeconds)*byteLimit/2)+1)
+		planner.RecordUpload(view, protocol.ConvertSeconds(4-startSeconds), byteLimit, int64((2-startSeconds)*byteLimit/2)+1)
 	}
 }

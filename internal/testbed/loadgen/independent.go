@@ -219,7 +219,7 @@ func (m *member) contributeUpdate(ctx context.Context, view *timedView) (err err
 	m.uploadedRound, m.unansweredUpload = update.round, update
 	transferTime, err := m.sendTimedUpload(ctx, update)
 	m.planner.RecordCommit(time.Since(uploadStart) - transferTime)
-	if m.planner.RecordUpload(view.View, transferTime, 0); !m.isOldClient {
+	if m.planner.RecordUpload(view.View, transferTime, descriptor.Plan.ByteLimit, 0); !m.isOldClient {
 		m.client.SetLeadTime(m.planner.GetReportedLeadTime(view.View, m.heldVersion.Load()))
 	}
 	if err != nil || m.random.IntN(resendPeriod) > 0 {
