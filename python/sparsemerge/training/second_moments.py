@@ -13,6 +13,10 @@ FACTOR_MULTIPLE = 16
 MINIMUM_SAMPLES_PER_FACTOR = 32
 # Eigenvalues below this share of their mean are not equalized: that would cost more time than it saves.
 MINIMUM_RELATIVE_EIGENVALUE = 0.3
+# Only eigenvalues above this multiple of their mean add factors, each of which costs time in every step.
+FACTOR_RELATIVE_EIGENVALUE = 1.2
+# The factors of eigenvalues below this multiple of the threshold would round to mostly zeros, which cost a bit each.
+THRESHOLD_RATIO = 2
 # A feature that the public text hardly uses may be common in contracts.
 MINIMUM_RELATIVE_VARIANCE = 0.1
 
@@ -84,10 +88,11 @@ class SecondMoment:
         count = max(1, min(self._factor_limit, self._sample_count // MINIMUM_SAMPLES_PER_FACTOR))
         vectors, eigenvalues = vectors[:, :count], eigenvalues[:count]
         total = (self._squares * diagonal**2).sum()
-        threshold = eigenvalues[-1].clamp(min=MINIMUM_RELATIVE_EIGENVALUE * total / len(diagonal))
-        # Smaller factors would round to mostly zeros, which still cost a bit each.
-        count = FACTOR_MULTIPLE * (int((eigenvalues > 2 * threshold).sum()) // FACTOR_MULTIPLE + 1)
+        mean, last = total / len(diagonal), eigenvalues[-1]
+        smallest = (THRESHOLD_RATIO * last).clamp(min=FACTOR_RELATIVE_EIGENVALUE * mean)
+        count = FACTOR_MULTIPLE * (int((eigenvalues > smallest).sum()) // FACTOR_MULTIPLE + 1)
         vectors, eigenvalues = vectors[:, :count], eigenvalues[:count]
+        threshold = (eigenvalues[-1] / THRESHOLD_RATIO).clamp(min=last.clamp(min=MINIMUM_RELATIVE_EIGENVALUE * mean))
         remaining = (total - eigenvalues.sum()).clamp(min=0) + eigenvalues.clamp(max=threshold).sum()
         factors = (vectors * (eigenvalues / threshold - 1).clamp(min=0).sqrt()).T
         levels = quantize_factors(factors)
