@@ -172,6 +172,9 @@ func (d *deltaReceiver) acceptDelta(request DeltaRequest) error {
 	next.Run.DataWeight = request.DataWeight
 	d.planner.SetStepSeconds(request.StepSeconds)
 	next.Run.AcceptedDelta = &deltaIdentity{Round: request.Round, StepCount: request.StepCount, Scale: request.Scale, Checksum: checksum}
+	if view := d.store.view.Load(); view != nil && view.Run == run.ID {
+		next.Run.AcceptanceRound = view.Version + 1
+	}
 	next.Run.TokenCount += request.TokenCount
 	next.advanceMark(protocol.StateMark{PrivacySequence: privacySequence})
 	next.AdoptedPrivacyCount = 0 // The ledger has accounted for them.

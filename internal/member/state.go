@@ -54,6 +54,8 @@ type runState struct {
 	Version       *localVersion  `json:"version,omitempty"`
 	Task          *issuedTask    `json:"task,omitempty"`
 	AcceptedDelta *deltaIdentity `json:"accepted_delta,omitempty"` // of AcceptedSequence; nil before release 0.5.0
+	// AcceptanceRound is the round during which that delta arrived. After a long step, its task's round is earlier.
+	AcceptanceRound uint32 `json:"acceptance_round,omitzero"`
 	// Residual is the stored vector of Account, or nil for all zeros.
 	Residual *storedResidual `json:"residual,omitempty"`
 	outbox.Account

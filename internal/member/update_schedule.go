@@ -60,7 +60,7 @@ func (u *updateScheduler) isUpdateExpected(run *runState, view *timedView) bool 
 	}
 	hadStandbyTask := task.IsStandby && task.Descriptor.Round == round.Round
 	hasSlowLink := task.LocalVersion > 0 && task.LocalVersion+schedule.MaximumVersionLag < task.Descriptor.BaseVersion
-	hasRecentDelta := run.AcceptedDelta != nil && round.Round <= run.AcceptedDelta.Round+recentDeltaRoundCount
+	hasRecentDelta := run.AcceptedDelta != nil && round.Round <= max(run.AcceptedDelta.Round, run.AcceptanceRound)+recentDeltaRoundCount
 	isInLongStep := hasRecentDelta && run.getOpenTask() != nil && 2*float64(u.planner.GetStepSeconds()) > round.RoundSeconds
 	getsNoTask := hasRecentDelta && run.Version.Number+run.getTaskLagLimit(round.Round) < view.Version
 	return hadStandbyTask || (view.Member.IsSubstitute && (isInLongStep || getsNoTask)) || (view.TargetSeconds > 0 && (hasSlowLink || isInLongStep))

@@ -75,6 +75,18 @@ func TestMemberWithAnEarlyTargetWaitsForItsDelta(t *testing.T) {
 	require.InDelta(t, 4.3+0.15-1.4, a.planner.PlanUpload(view.View, 0).Seconds(), 1e-6)
 }
 
+// A step of 15 s spans three rounds, so the delta for the task of round 5 arrives in round 8.
+func TestMemberInALongStepSendsForFourRoundsAfterTheArrivalOfItsDelta(t *testing.T) {
+	a, current, view := newReferenceRound(t, ModePipelined, 2*time.Second)
+	run := &current.Run
+	a.planner.SetStepSeconds(15)
+	run.AcceptanceRound, run.Task = 8, &issuedTask{Sequence: 3, Descriptor: protocol.Descriptor{Round: 8, BaseVersion: 7}, LocalVersion: 7}
+	for round, isExpected := range map[uint32]bool{9: true, 11: true, 12: true, 13: false} {
+		view.Version, view.Round.Round = round-1, round
+		require.Equal(t, isExpected, a.updates.isUpdateExpected(run, view), "round %d", round)
+	}
+}
+
 func TestPrivateRoundGetsAnUpdateWithoutADeltaOnlyDuringAStepThatFollowsATimeout(t *testing.T) {
 	for _, test := range []struct {
 		epsilon             float64
