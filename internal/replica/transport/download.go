@@ -38,16 +38,17 @@ func (t *Transport) downloadBlob(session context.Context, source *peer, fetch co
 			return first.err
 		}
 	}
-	reader := &rangeReader{current: first.content, nextOffset: int64(len(first.content)), size: first.size, concurrency: 1, read: func(offset int64) (result rangeResult) {
-		if !isOffered || fetch.Size < minimumRelayedSize {
-			return t.readRange(ctx, source, rangeID{fetch.Digest, offset}, 0)
-		}
-		result, result.err = t.readOfferedRange(ctx, source, rangeID{fetch.Digest, offset})
-		return result
+	reader := &rangeReader{current: first.content, nextOffset: int64(len(first.content)), size: first.size, concurrency: 1, read: func(offset int64) rangeResult {
+		return t.readRange(ctx, source, rangeID{fetch.Digest, offset}, 0)
 	}}
 	if count := min(first.size/rangeSize, rangeConcurrency-1); count > 0 && t.rangeSlots.TryAcquire(count) {
 		defer t.rangeSlots.Release(count)
 		reader.concurrency += int(count)
+	}
+	if isOffered && fetch.Size >= minimumRelayedSize {
+		if download := t.planRelayedDownload(source, fetch.Size, reader.concurrency); download != nil {
+			reader.read = func(offset int64) rangeResult { return download.readRange(ctx, rangeID{fetch.Digest, offset}) }
+		}
 	}
 	return t.storeBlob(fetch.Digest, reader)
 }

@@ -33,6 +33,9 @@ type peer struct {
 	lanes    [consensus.LaneCount]lane
 	// failureTime is when a blob transfer last failed although the peer was reachable.
 	failureTime atomic.Pointer[time.Time]
+	// lateRangeCount counts the consecutive ranges that the peer has relayed late. It last reached stalledRangeCount at relayStallTime.
+	lateRangeCount atomic.Int32
+	relayStallTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// session lasts while the peer is reachable. Blob transfers run under it.

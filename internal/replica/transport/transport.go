@@ -26,7 +26,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"sparsemerge/internal/format/digest"
-	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/replica/blob"
 	"sparsemerge/internal/replica/consensus"
 )
@@ -78,7 +77,6 @@ type Transport struct {
 	buffers     sync.Map
 	fetches     singleflight.Group
 	ownedRanges *lru.Cache[rangeID, func() rangeResult]
-	relayHedger wait.Hedger
 
 	mutex     sync.Mutex
 	addresses map[uint64]string
