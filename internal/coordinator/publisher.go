@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"time"
@@ -14,7 +16,6 @@ import (
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/format/weights"
 	"sparsemerge/internal/learning/recipe"
 	"sparsemerge/internal/platform/monitoring"
 	"sparsemerge/internal/replica"
@@ -145,7 +146,7 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 		manifest.Scale = recipe.TruncateScale(current.outcome, scale, manifest.FactorBits)
 		deltaNorm := float64(manifest.GetFactor()) * current.outcome.SumNorm
 		manifest.Preview = protocol.Preview{Grids: recipe.ChoosePreviewGrids(manifest.Plan, previous.Preview.Grids, deltaNorm, len(merged.Sums))}
-		if err := p.applySums(ctx, prepared, merged.Sums, previous.Preview.Grids); err != nil {
+		if err := p.applySums(ctx, prepared, merged.Sums, previous); err != nil {
 			return nil, err
 		}
 	}
@@ -161,10 +162,10 @@ func (p *publisher) prepareVersion(ctx context.Context, current *unpublishedRoun
 }
 
 // applySums completes the manifest with the delta, the weights and the preview.
-func (p *publisher) applySums(ctx context.Context, prepared *publication, sums []int32, previousGrids weights.Grids) error {
+func (p *publisher) applySums(ctx context.Context, prepared *publication, sums []int32, previous protocol.Manifest) error {
 	manifest := &prepared.manifest
-	distribute := func(content []byte) (protocol.BlobReference, error) {
-		blob, err := p.log.node.StartDistribution(ctx, replica.Blob{Digest: digest.ComputeSHA256(content), Content: content})
+	distribute := func(name digest.Digest, content []byte) (protocol.BlobReference, error) {
+		blob, err := p.log.node.StartDistribution(ctx, replica.Blob{Digest: name, Content: content})
 		prepared.blobs = append(prepared.blobs, blob)
 		return protocol.BlobReference{Digest: blob.Digest, Size: int64(len(content))}, err
 	}
@@ -173,19 +174,21 @@ func (p *publisher) applySums(ctx context.Context, prepared *publication, sums [
 		return err
 	}
 	startTime := time.Now()
-	delta, err := codec.EncodeDelta(partitioning, sums)
-	if err != nil {
+	// The delta's transfer is the longest step, and needs its digest. So it is hashed while it is encoded.
+	delta, hash := bytes.NewBuffer(make([]byte, 0, previous.Delta.Size*5/4)), sha256.New()
+	if err := codec.WriteDelta(io.MultiWriter(delta, hash), partitioning, sums); err != nil {
 		return err
 	}
 	// The delta travels to the other replicas' disks while this one applies it.
-	if manifest.Delta, err = distribute(delta); err != nil {
+	if manifest.Delta, err = distribute(digest.Digest(hash.Sum(nil)), delta.Bytes()); err != nil {
 		return err
 	}
 	startTime = monitoring.ObservePhase("delta_encoding", startTime)
 	defer func() { monitoring.ObservePhase("weight_digests", startTime) }()
-	return p.weights.addSums(ctx, manifest, sums, previousGrids, func(difference [][]byte) (err error) {
+	return p.weights.addSums(ctx, manifest, sums, previous.Preview.Grids, func(difference [][]byte) (err error) {
 		if startTime = monitoring.ObservePhase("preview_encoding", startTime); difference != nil {
-			manifest.Preview.Difference, err = distribute(bytes.Join(difference, nil))
+			content := bytes.Join(difference, nil)
+			manifest.Preview.Difference, err = distribute(digest.ComputeSHA256(content), content)
 		}
 		// The caches fill during the hashing and the commit, while their links are idle.
 		p.run.preparedDownload.Store(&protocol.PreviewStep{Version: manifest.Version, Blob: cmp.Or(manifest.Preview.Difference, manifest.Delta)})

@@ -63,9 +63,7 @@ func (w *weightsCache) addSums(ctx context.Context, manifest *protocol.Manifest,
 	if w.model.Valid = err == nil; err == nil {
 		err = distribute(difference)
 	}
-	if manifest.Weights = weights.ComputeDigest(partitioning, values); len(grids) > 0 {
-		manifest.Preview.Weights = weights.RoundVersion(partitioning, nil, values, grids)
-	}
+	manifest.Weights, manifest.Preview.Weights = weights.ComputeDigests(partitioning, values, grids)
 	w.isUnconfirmed, w.model.Version, w.model.Weights = true, manifest.Version, manifest.Weights
 	return err
 }

@@ -3,7 +3,11 @@ package codec
 import (
 	"bytes"
 	"fmt"
+	"io"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"sparsemerge/internal/format/parallel"
 )
@@ -18,17 +22,35 @@ func IsZeroStripe(stripe []int32) bool {
 
 // EncodeDelta returns the lossless encoding of sums, which are in flat order. Its blocks omit the all-zero stripes.
 func EncodeDelta(p *Partitioning, sums []int32) ([]byte, error) {
+	var delta bytes.Buffer
+	err := WriteDelta(&delta, p, sums)
+	return delta.Bytes(), err
+}
+
+// WriteDelta writes the result of EncodeDelta, each block while later ones are encoded.
+func WriteDelta(writer io.Writer, p *Partitioning, sums []int32) error {
 	if len(sums) != p.parameterCount {
-		return nil, fmt.Errorf("delta has %d sums, expected %d", len(sums), p.parameterCount)
+		return fmt.Errorf("delta has %d sums, expected %d", len(sums), p.parameterCount)
 	}
-	parts := make([][]byte, 1+divideRoundingUp(len(sums), MaximumBlockLength))
-	parts[0] = appendHeader(nil, deltaFormatVersion, p)
-	err := parallel.RunTasks(len(parts)-1, func(occupied *[]int32, index int) error {
+	blocks := make([]chan []byte, divideRoundingUp(len(sums), MaximumBlockLength))
+	for index := range blocks {
+		blocks[index] = make(chan []byte, 1)
+	}
+	var group errgroup.Group
+	group.Go(func() error {
+		_, err := writer.Write(appendHeader(nil, deltaFormatVersion, p))
+		for index := 0; err == nil && index < len(blocks); index++ {
+			_, err = writer.Write(<-blocks[index])
+		}
+		return err
+	})
+	_ = parallel.RunTasks(len(blocks), func(occupied *[]int32, index int) error { // No task fails.
 		blockSums := sums[index*MaximumBlockLength : min((index+1)*MaximumBlockLength, len(sums))]
-		parts[1+index] = fillBlockHeader(appendSparseBlock(make([]byte, blockHeaderSize), blockSums, occupied), len(blockSums))
+		blocks[index] <- fillBlockHeader(appendSparseBlock(make([]byte, blockHeaderSize), blockSums, occupied), len(blockSums))
+		runtime.Gosched() // Without a free core, the writer would wait for a preemption.
 		return nil
 	})
-	return bytes.Join(parts, nil), err
+	return group.Wait()
 }
 
 // appendSparseBlock appends a bitmap of the stripes that are not all zeros, and their encoding. occupied is a buffer.

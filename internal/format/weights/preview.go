@@ -1,9 +1,10 @@
 package weights
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"io"
 	"math"
-	"slices"
 
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/digest"
@@ -38,19 +39,39 @@ func (r rounder) getValue(level int32) float32 {
 	return float32((math.Float32frombits(uint32(level)+offsetBits) - roundingOffset) * r.grid)
 }
 
-// roundStripe sets destination to the preview of source, which is the stripe at start. isStable means that the levels are
-// small enough for the preview to have the same ones.
-func (g Grids) roundStripe(p *codec.Partitioning, start int, destination, source []float32) (isStable bool) {
-	if destination = destination[:len(source)]; len(g) == 0 {
+// roundValue is getValue of getLevel.
+func (r rounder) roundValue(value float32) float32 {
+	return float32((float32(value*r.inverse) + roundingOffset - roundingOffset) * r.grid)
+}
+
+// roundStripe sets destination to the preview of source, which is the stripe at start.
+func (g Grids) roundStripe(p *codec.Partitioning, start int, destination, source []float32) {
+	if len(g) == 0 {
 		copy(destination, source)
-		return false
+		return
 	}
-	r, union := g.getRounder(p, start), uint32(0)
+	r := g.getRounder(p, start)
+	for destination = destination[:len(source)]; len(source) >= 8 && len(destination) >= 8; destination, source = destination[8:], source[8:] {
+		destination[0], destination[1], destination[2], destination[3] = r.roundValue(source[0]), r.roundValue(source[1]), r.roundValue(source[2]), r.roundValue(source[3])
+		destination[4], destination[5], destination[6], destination[7] = r.roundValue(source[4]), r.roundValue(source[5]), r.roundValue(source[6]), r.roundValue(source[7])
+	}
 	for index, value := range source {
-		sum := float32(value*r.inverse) + roundingOffset
-		destination[index], union = float32((sum-roundingOffset)*r.grid), union|(math.Float32bits(sum)-(offsetBits-stableLevelLimit))
+		destination[index] = r.roundValue(value)
 	}
-	return union < 2*stableLevelLimit
+}
+
+// isStableStripe reports whether adding zeros changes neither stripe, which has the full length, nor its levels: the preview
+// of a small level has the same level, and only a NaN or a negative zero changes in the sum. It tests two values at a time.
+func (r rounder) isStableStripe(stripe []float32) bool {
+	const pair, signs = 1<<32 + 1, 1<<63 | 1<<31
+	largeBias := pair * uint64(math.MaxInt32-math.Float32bits(min(r.grid*stableLevelLimit, math.MaxFloat32/4)))
+	var union uint64
+	for content := ViewBytes(stripe); len(content) >= 16; content = content[16:] {
+		first, second := binary.LittleEndian.Uint64(content), binary.LittleEndian.Uint64(content[8:])
+		union |= (first&^signs + largeBias) | first&^(first&^signs+pair*math.MaxInt32)
+		union |= (second&^signs + largeBias) | second&^(second&^signs+pair*math.MaxInt32)
+	}
+	return union&signs == 0
 }
 
 // visitStripes calls visit with the bounds of each stripe from start to end.
@@ -70,17 +91,36 @@ func visitChunks(start, end int, visit func(index, start, end int)) {
 // RoundVersion sets destination to the preview of version, and returns its digest. destination may be version, or nil.
 func RoundVersion(p *codec.Partitioning, destination, version []float32, grids Grids) digest.Digest {
 	chunkDigests := make([]digest.Digest, countChunks(len(version)))
-	_ = parallel.RunTasks(len(chunkDigests), func(buffer *[]float32, index int) error { // No task fails.
-		source, chunkStart := getChunk(version, index), index*chunkLength
-		if destination != nil {
-			*buffer = destination[chunkStart:]
-		}
-		*buffer = slices.Grow((*buffer)[:0], len(source))[:len(source)]
-		visitStripes(0, len(source), func(start, end int) { grids.roundStripe(p, chunkStart+start, (*buffer)[start:], source[start:end]) })
-		chunkDigests[index] = digest.ComputeSHA256(ViewBytes(*buffer))
-		return nil
-	})
+	parallel.RunLoop(len(chunkDigests), func(index int) { chunkDigests[index] = grids.roundChunk(p, destination, version, index, io.Discard) })
 	return combineDigests(p, chunkDigests)
+}
+
+// ComputeDigests returns the digests of version and of its preview, which is zero without grids. It reads version once.
+func ComputeDigests(p *codec.Partitioning, version []float32, grids Grids) (exact, preview digest.Digest) {
+	if len(grids) == 0 {
+		return ComputeDigest(p, version), preview
+	}
+	exactDigests, previewDigests := make([]digest.Digest, countChunks(len(version))), make([]digest.Digest, countChunks(len(version)))
+	parallel.RunLoop(len(exactDigests), func(index int) {
+		hash := sha256.New()
+		previewDigests[index] = grids.roundChunk(p, nil, version, index, hash)
+		hash.Sum(exactDigests[index][:0])
+	})
+	return combineDigests(p, exactDigests), combineDigests(p, previewDigests)
+}
+
+// roundChunk is RoundVersion for one chunk. It first writes each stripe of version to exact, which must not fail.
+func (g Grids) roundChunk(p *codec.Partitioning, destination, version []float32, index int, exact io.Writer) digest.Digest {
+	hash, preview := sha256.New(), make([]float32, codec.StripeLength)
+	visitStripes(index*chunkLength, min((index+1)*chunkLength, len(version)), func(start, end int) {
+		if destination != nil {
+			preview = destination[start:]
+		}
+		_, _ = exact.Write(ViewBytes(version[start:end]))
+		g.roundStripe(p, start, preview, version[start:end])
+		hash.Write(ViewBytes(preview[:end-start]))
+	})
+	return digest.Digest(hash.Sum(nil))
 }
 
 // ApplyDifference moves values from one preview, or from zeros, to the preview with the given grids, and returns its digest.
@@ -137,15 +177,17 @@ func AddSums(p *codec.Partitioning, values []float32, sums []int32, factor float
 		})
 		return nil, nil
 	}
+	canSkip := len(previousGrids) > 0 && factor*0 == 0 // A factor that is not finite changes every value.
 	return codec.EncodeLevels(p, nil, func(blockStart int, levels []int32) {
 		var preview [codec.StripeLength]float32
 		visitStripes(blockStart, blockStart+len(levels), func(start, end int) {
-			stripe := values[start:end]
-			isStable, r := previousGrids.roundStripe(p, start, preview[:], stripe), grids.getRounder(p, start)
-			addScaledSums(stripe, stripe, sums[start:end], factor) // Even a zero sum changes a negative zero.
-			if !isStable || r != previousGrids.getRounder(p, start) || !codec.IsZeroStripe(sums[start:end]) {
-				r.subtractLevels(levels[start-blockStart:], preview[:], stripe)
+			stripe, r := values[start:end], grids.getRounder(p, start)
+			if canSkip && r == previousGrids.getRounder(p, start) && codec.IsZeroStripe(sums[start:end]) && r.isStableStripe(stripe) {
+				return
 			}
+			previousGrids.roundStripe(p, start, preview[:], stripe)
+			addScaledSums(stripe, stripe, sums[start:end], factor)
+			r.subtractLevels(levels[start-blockStart:], preview[:], stripe)
 		})
 	})
 }

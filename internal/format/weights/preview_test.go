@@ -82,6 +82,38 @@ func TestEveryWayLeadsToTheRoundedVersion(t *testing.T) {
 	})
 }
 
+// AddSums skips stripes without sums. One extreme value in such a stripe must give the bytes of a pass that skips nothing.
+func TestSkippedStripesChangeNoResult(t *testing.T) {
+	p, err := codec.NewPartitioning(chunkLength + 2*codec.StripeLength + 5)
+	require.NoError(t, err)
+	random := rand.New(rand.NewPCG(1, 0))
+	initial, sums := drawNormalValues(random, p.GetParameterCount(), 1), drawSums(p, random, 4, 0, 5)
+	for _, grid := range []float32{1e-20, 0.0013, 1e35} {
+		for _, factor := range []float32{2e-4, -2e-4, float32(math.Inf(1))} {
+			version, grids := slices.Clone(initial), Grids{grid}
+			extremes := []float32{
+				math.Float32frombits(1 << 31), math.Float32frombits(0x7f80_0001), float32(math.Inf(-1)), math.MaxFloat32, math.SmallestNonzeroFloat32,
+				grid * stableLevelLimit, -grid * 3.3e6, grid * 7.7e6, grid * 1.3e7, grid * 1e9,
+			}
+			for stripe := range len(version) / codec.StripeLength {
+				version[stripe*codec.StripeLength+random.IntN(codec.StripeLength)] = extremes[stripe%len(extremes)]
+			}
+			exact, preview := slices.Clone(version), make([]float32, len(version))
+			RoundVersion(p, preview, version, grids)
+			addScaledSums(exact, exact, sums, factor)
+			expected, err := codec.EncodeLevels(p, nil, func(_ int, levels []int32) { grids.getRounder(p, 0).subtractLevels(levels, preview, exact) })
+			require.NoError(t, err)
+
+			actual, err := AddSums(p, version, sums, factor, grids, grids)
+			require.NoError(t, err)
+			require.True(t, slices.EqualFunc(expected, actual, bytes.Equal), "the difference for grid %g and factor %g", grid, factor)
+			exactDigest, previewDigest := ComputeDigests(p, version, grids)
+			require.Equal(t, ComputeDigest(p, exact), exactDigest, "grid %g, factor %g", grid, factor)
+			require.Equal(t, ComputeDigest(p, preview), previewDigest, "grid %g, factor %g", grid, factor)
+		}
+	}
+}
+
 func computeEntropyBytes(t *testing.T, p *codec.Partitioning, encoded [][]byte) float64 {
 	levels, counts, total, entropy := make([]int32, p.GetParameterCount()), map[int32]float64{}, 0.0, 0.0
 	require.NoError(t, codec.ReadLevels(p, joinParts(encoded), func(start int, part []int32) { copy(levels[start:], part) }))
@@ -177,7 +209,7 @@ func BenchmarkPreview(b *testing.B) {
 		{"encode_delta", func() (err error) { delta, err = codec.EncodeDelta(p, sums); return err }},
 		{"add_sums_without_preview", func() (err error) { _, err = AddSums(p, version, sums, 1, nil, nil); return err }},
 		{"add_sums", func() (err error) { difference, err = AddSums(p, version, sums, -1, grids, grids); return err }},
-		{"hash_version_and_preview", func() error { ComputeDigest(p, version); RoundVersion(p, nil, version, grids); return nil }},
+		{"hash_version_and_preview", func() error { ComputeDigests(p, version, grids); return nil }},
 		{"apply_delta", func() (err error) { _, err = ApplyDelta(p, version, version, bytes.NewReader(delta), 1); return err }},
 		{"encode_keyframe", func() (err error) { keyframe, err = EncodeDifference(p, version, grids, nil, nil); return err }},
 		{"encode_from_keyframe", func() (err error) {
