@@ -1,6 +1,12 @@
-# Without stores, a tripled load causes elections
+# Without stores, a tripled load caused elections and fivefold rounds
 
-- **Found by** an independent model that tested the limits.
-- **Shown:** 400 members with 40M parameters, on three coordinators at 333 Mbit/s: rounds of 33 to 50 s where the links need 9.6 s, and 10 elections without a fault.
-- **Cause:** heartbeats wait behind bulk transfers that nothing paces.
-- **Open.** Longer timeouts did not help.
+**Found by** an independent model that tested the limits, and by runs on separate machines.
+
+**How it showed.** 400 x 40M on three coordinators with 333 Mbit/s: rounds of 33 to 56 s, and 7 to 10 elections in 200 s. With stores, saturated links left 17% or more of the uploaded bytes unsaved.
+
+**Cause.** Nothing bounded uploads, copies and slices, so small messages were lost behind them. Members then uploaded again, and rounds were planned for 1 Gbit/s.
+
+**Fix.** [Pacing](pacing.md).
+
+**Tests.** `TestLargeWritesStayBelowTheLinkAndSmallOnesDoNotWait`, `TestUploadsStartNoFasterThanTheLinksCarryTheirCopies`, `TestRoundIsPlannedFromTheLinksOfTheStores`,
+`TestUpdateWithAFinalOutcomeIsNotUploaded` and `TestRetryAtAnotherStoreNeedsOnlyTheHeader`.
