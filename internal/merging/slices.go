@@ -152,7 +152,7 @@ func (w *Worker) listSources(directory placement.Directory, payload placement.Pa
 	reader := w.Name
 	if _, isListed := directory.FindStore(reader); !isListed && w.OpenPayload != nil {
 		addresses = append(addresses, "")
-	} else if !isListed && !slices.ContainsFunc(payload.Stores, protocol.IsCoordinatorName) {
+	} else if !isListed {
 		for _, address := range slices.Backward(w.ListCoordinators()) {
 			if index := slices.IndexFunc(directory.Stores, func(store placement.Store) bool { return store.Address == address }); index >= 0 {
 				reader = directory.Stores[index].Name

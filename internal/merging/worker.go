@@ -30,8 +30,7 @@ type Worker struct {
 	Client *http.Client
 	// OpenPayload opens an update in this process's store. It is nil without a store.
 	OpenPayload func(digest.Digest) (*os.File, error)
-	// ListCoordinators returns their addresses, the nearest first. A process without a store reads from the nearest's replica,
-	// unless coordinators keep the payloads. Their links limit the rounds, so each of them then sends an equal share.
+	// ListCoordinators returns their addresses, the nearest first. A process without a store reads from the nearest's replica.
 	ListCoordinators func() []string
 
 	// Hedger orders the stores of each read.
