@@ -1,6 +1,7 @@
 package codec_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,9 +10,17 @@ import (
 	"sparsemerge/internal/format/codec/codectest"
 )
 
-// BenchmarkSegments has the density and the levels of the partitions that a reference round admits.
+// BenchmarkSegments starts with the density and the levels of the partitions that a reference round admits.
 func BenchmarkSegments(b *testing.B) {
-	workload := codectest.Workload{ParameterCount: 10_000_000, Density: 0.22, MeanExcess: 0.01}
+	for _, workload := range []codectest.Workload{
+		{Density: 0.25, MeanExcess: 0.1}, {Density: 0.22, MeanExcess: 0.01}, {Density: 0.04, MeanExcess: 0.2}, {Density: 0.04, MeanExcess: 1}, {Density: 0.004, MeanExcess: 0.2},
+	} {
+		workload.ParameterCount = 10_000_000
+		b.Run(fmt.Sprintf("density=%g,excess=%g", workload.Density, workload.MeanExcess), func(b *testing.B) { measureSegments(b, workload) })
+	}
+}
+
+func measureSegments(b *testing.B, workload codectest.Workload) {
 	p, entries := newPartitioning(b, workload.ParameterCount), workload.GenerateEntries(1)
 	payload := encodeUpdate(b, p, entries)
 	update, err := codec.ParseUpdate(p, payload)

@@ -23,7 +23,7 @@ func ParseUpdate(p *Partitioning, payload []byte) (*Update, error) {
 	}
 	update := &Update{partitioning: p, frame: frame}
 	reader := bitReader{input: frame.tables}
-	update.tables.fillConstants()
+	update.tables.decodingConstants = sharedDecodingConstants
 	for context := range updateContextCount {
 		gapFrequencies, err := reader.readFrequencies(gapClassCount, stateBits)
 		if err != nil {
@@ -33,8 +33,8 @@ func ParseUpdate(p *Partitioning, payload []byte) (*Update, error) {
 		if err != nil {
 			return nil, err
 		}
-		update.tables.gaps.buildContext(context, gapFrequencies)
-		update.tables.magnitudes.buildContext(context, magnitudeFrequencies)
+		update.tables.gaps.buildContext(context, gapFrequencies, 0)
+		update.tables.magnitudes.buildContext(context, magnitudeFrequencies, 1)
 	}
 	if !reader.isAtEnd() {
 		return nil, newMalformedError("frequency tables of the update take %d bits but have %d bytes", reader.position, len(frame.tables))
@@ -60,14 +60,16 @@ func InspectUpdate(p *Partitioning, payload []byte) (total Summary, _ error) {
 	if err := parallel.RunTasks(len(summaries), func(decoder *SegmentDecoder, index int) error {
 		var summary Summary
 		for partition := index * p.GetPartitionCount() / len(summaries); partition < (index+1)*p.GetPartitionCount()/len(summaries); partition++ {
-			var checksum uint64
-			count, err := decoder.decodeSegment(update, partition, func(entries []localEntry) {
-				checksum += computeChecksum(entries, &p.partitionHashes[partition], p.offsetHashes)
-			})
-			if err != nil {
+			if _, err := decoder.decodeSegment(update, partition, func(entries []localEntry) {
+				for len(entries) > 0 {
+					stripe := summarizeStripe(entries, p.offsetHashes)
+					stripe.Checksum *= p.partitionHashes[partition][entries[0].index>>stripeBits]
+					summary.addSummary(stripe)
+					entries = entries[stripe.EntryCount:]
+				}
+			}); err != nil {
 				return err
 			}
-			summary.addSummary(Summary{count, int32(decoder.maximumLevel), decoder.squaredNorm, checksum})
 		}
 		summaries[index] = summary
 		return nil
@@ -84,13 +86,21 @@ func (s *Summary) addSummary(other Summary) {
 	*s = Summary{s.EntryCount + other.EntryCount, max(s.MaximumLevel, other.MaximumLevel), s.SquaredNorm + other.SquaredNorm, s.Checksum + other.Checksum}
 }
 
+// summarizeStripe covers the leading entries that are in the same stripe. The checksum lacks the hash of that stripe.
+//
 //go:noinline
-func computeChecksum(entries []localEntry, stripeHashes *[maximumPartitionStripes]uint64, offsetHashes *[StripeLength]uint64) (checksum uint64) {
-	for position := range entries {
-		index := entries[position].index
-		checksum += uint64(entries[position].level) * stripeHashes[index>>stripeBits%maximumPartitionStripes] * offsetHashes[index%StripeLength]
+func summarizeStripe(entries []localEntry, offsetHashes *[StripeLength]uint64) Summary {
+	var checksum, squaredNorm, maximumSquare uint64
+	_ = offsetHashes[0] // Moves the nil check out of the loop.
+	count, stripeStart := 0, entries[0].index&^(StripeLength-1)
+	for ; count < len(entries); count++ {
+		offset, level := entries[count].index-stripeStart, uint64(entries[count].level)
+		if offset >= StripeLength {
+			break
+		}
+		checksum, squaredNorm, maximumSquare = checksum+level*offsetHashes[offset], squaredNorm+level*level, max(maximumSquare, level*level)
 	}
-	return checksum
+	return Summary{count, int32(math.Sqrt(float64(maximumSquare))), squaredNorm, checksum}
 }
 
 // DecodeUpdate returns the entries of payload.
@@ -150,9 +160,8 @@ type SegmentDecoder struct {
 	bitCount                 uint32
 	gapState, magnitudeState uint32
 	history, lastIndex       uint32
-	// maximumLevel and squaredNorm describe the segment. Until an entry is decoded, its absolute level counts as 1.
+	// maximumLevel is the segment's largest absolute level with extra bits.
 	maximumLevel uint32
-	squaredNorm  uint64
 }
 
 // AddSegment adds the levels that update has in partition to sums, which are in local order, and
@@ -177,7 +186,6 @@ func addLevels(sums []int32, entries []localEntry) {
 func (d *SegmentDecoder) decodeSegment(update *Update, partition int, visit func([]localEntry)) (int, error) {
 	segment := update.frame.body[update.frame.offsets[partition]:update.frame.offsets[partition+1]]
 	if len(segment) == 0 {
-		d.maximumLevel, d.squaredNorm = 0, 0
 		return 0, nil
 	}
 	length := update.partitioning.GetPartitionLength(partition)
@@ -188,12 +196,12 @@ func (d *SegmentDecoder) decodeSegment(update *Update, partition int, visit func
 	input := segment[size:]
 	states := bitReader{input: input}
 	d.gapState, d.magnitudeState = states.readBits(stateBits), states.readBits(stateBits)
-	d.bitCount, d.history, d.lastIndex, d.maximumLevel, d.squaredNorm = 2*stateBits, initialHistory, math.MaxUint32, 1, count
+	d.bitCount, d.history, d.lastIndex, d.maximumLevel = 2*stateBits, initialHistory, math.MaxUint32, 0
 	for remainingCount := int(count); remainingCount > 0; remainingCount -= chunkLength {
 		entryCount := min(remainingCount, chunkLength)
 		input, d.bitCount = input[d.bitCount/8:], d.bitCount%8
 		copy(d.input[:1+entryCount*maximumEntrySize], input)
-		if d.decodeChunk(&update.tables, uint(chunkLength-entryCount)); int(d.bitCount) > 8*len(input) {
+		if d.decodeChunk(&update.tables, uint8(chunkLength-entryCount)); int(d.bitCount) > 8*len(input) {
 			break
 		}
 		if d.lastIndex >= uint32(length) {
@@ -210,11 +218,12 @@ func (d *SegmentDecoder) decodeSegment(update *Update, partition int, visit func
 	return int(count), nil
 }
 
-// decodeChunk fills d.entries from position to their end.
-func (d *SegmentDecoder) decodeChunk(tables *decodingTables, position uint) {
+// decodeChunk fills d.entries from first to their end. Levels up to plainClassCount take no branch, which their random order
+// would mispredict. See journal/server-cpu.md.
+func (d *SegmentDecoder) decodeChunk(tables *decodingTables, first uint8) {
 	gapState, magnitudeState, history, bitCount := d.gapState, d.magnitudeState, d.history, d.bitCount
 	_ = tables.classMasks[0] // Moves the nil check out of the loop.
-	for ; position < chunkLength; position++ {
+	for position := uint(first); position < chunkLength; position++ {
 		// This is selectUpdateContext with a predictable branch, which keeps the comparison out of the dependency chain.
 		contextStart := history >> 3 << stateBits
 		if history >= updateContextCount<<3 {
@@ -223,8 +232,10 @@ func (d *SegmentDecoder) decodeChunk(tables *decodingTables, position uint) {
 		gapState, magnitudeState = (contextStart+gapState)%decodingTableLength, (contextStart+magnitudeState)%decodingTableLength
 		offset := uint(bitCount) / 8 % chunkInputSize
 		window := binary.LittleEndian.Uint64(d.input[offset:offset+8]) >> (bitCount % 8)
-		d.entries[position].level = tables.signs[window&1]
+		magnitudeClass := uint64(tables.magnitudes.classes[magnitudeState])
+		d.entries[position].level = tables.levels[2*magnitudeClass+window&1]
 		window >>= 1
+		bitCount += uint32(tables.gaps.bitCounts[gapState]) + uint32(tables.magnitudes.bitCounts[magnitudeState])
 
 		class := tables.gaps.classes[gapState]
 		history = advanceHistory(history, uint32(class))
@@ -232,18 +243,13 @@ func (d *SegmentDecoder) decodeChunk(tables *decodingTables, position uint) {
 		d.entries[position].index = d.lastIndex
 		gapBitCount := uint32(tables.gaps.bitCounts[gapState])
 		gapState = uint32(tables.gaps.stateBases[gapState]) + uint32(window)&uint32(tables.gaps.stateMasks[gapState])
-		bitCount += gapBitCount + 1
+		window >>= gapBitCount % 64
 
-		if tables.magnitudes.isUnit[magnitudeState] { // journal/server-cpu.md has the cost of this branch for other updates.
-			magnitudeState = uint32(tables.magnitudes.stateBases[magnitudeState])
-			continue
+		if magnitudeClass >= plainClassCount {
+			magnitude := tables.classSuccessors[magnitudeClass] + uint32(window)>>(tables.magnitudes.stateBitCounts[magnitudeState]%32)&tables.classMasks[magnitudeClass]
+			d.entries[position].level *= int32(magnitude)
+			d.maximumLevel = max(d.maximumLevel, magnitude)
 		}
-		window, class = window>>(gapBitCount%64), tables.magnitudes.classes[magnitudeState]
-		magnitude := tables.classSuccessors[class] + uint32(window)>>(tables.magnitudes.stateBitCounts[magnitudeState]%32)&tables.classMasks[class]
-		d.entries[position].level *= int32(magnitude)
-		d.maximumLevel = max(d.maximumLevel, magnitude)
-		d.squaredNorm += uint64(magnitude*magnitude - 1)
-		bitCount += uint32(tables.magnitudes.bitCounts[magnitudeState])
 		magnitudeState = uint32(tables.magnitudes.stateBases[magnitudeState]) + uint32(window)&uint32(tables.magnitudes.stateMasks[magnitudeState])
 	}
 	d.gapState, d.magnitudeState, d.history, d.bitCount = gapState, magnitudeState, history, bitCount

@@ -45,28 +45,39 @@ const decodingTableLength = updateContextCount * stateCount
 type decodingTable struct {
 	// The state base plus the next state bits, which the state mask selects, is the next state.
 	stateBases, stateMasks [decodingTableLength]uint16
-	// bitCounts includes the extra bits, which follow the state bits.
+	// bitCounts includes the extra bits, which follow the state bits. Those of magnitudes also include the entry's sign bit.
 	stateBitCounts, bitCounts, classes [decodingTableLength]uint8
-	// isUnit marks the states that decode to 1 and read no bit, as over 90% of a reference update's magnitudes do.
-	isUnit [decodingTableLength]bool
 }
+
+// plainClassCount is the number of classes without extra bits.
+const plainClassCount = 4
 
 // decodingTables holds everything that decodeChunk looks up, behind one pointer.
 type decodingTables struct {
 	gaps, magnitudes decodingTable
-	// A value plus 1 is its class's successor plus the extra bits, which its class's mask selects.
-	classSuccessors, classMasks [1 << 8]uint32
-	// signs is indexed by the sign bit.
-	signs [2]int32
+	decodingConstants
 }
 
-func (t *decodingTables) fillConstants() {
-	t.signs = [2]int32{1, -1}
+// decodingConstants are the same for every update. Each array is indexed by a byte, which needs no bounds check.
+type decodingConstants struct {
+	// A value plus 1 is its class's successor plus the extra bits, which its class's mask selects.
+	classSuccessors, classMasks [1 << 8]uint32
+	// levels is indexed by twice the magnitude's class plus the sign bit. For a class with extra bits, it has only the sign.
+	levels [2 << 8]int32
+}
+
+var sharedDecodingConstants = func() (constants decodingConstants) {
 	for class := range uint32(gapClassCount) {
 		extraBitCount := countExtraBits(class)
-		t.classSuccessors[class], t.classMasks[class] = (class-2*extraBitCount)<<extraBitCount+1, 1<<extraBitCount-1
+		constants.classSuccessors[class], constants.classMasks[class] = (class-2*extraBitCount)<<extraBitCount+1, 1<<extraBitCount-1
+		level := int32(class + 1)
+		if class >= plainClassCount {
+			level = 1
+		}
+		constants.levels[2*class], constants.levels[2*class+1] = level, -level
 	}
-}
+	return constants
+}()
 
 // spreadClasses returns the class of every state. The step is odd, so it visits each state once.
 func spreadClasses(frequencies []uint32) (classes [stateCount]uint8) {
@@ -81,7 +92,7 @@ func spreadClasses(frequencies []uint32) (classes [stateCount]uint8) {
 	return classes
 }
 
-func (t *decodingTable) buildContext(context int, frequencies []uint32) {
+func (t *decodingTable) buildContext(context int, frequencies []uint32, signBitCount uint8) {
 	var ranks [gapClassCount]uint32
 	copy(ranks[:], frequencies)
 	for state, class := range spreadClasses(frequencies) {
@@ -89,8 +100,8 @@ func (t *decodingTable) buildContext(context int, frequencies []uint32) {
 		ranks[class]++
 		stateBitCount := uint8(stateBits + 1 - bits.Len32(rank))
 		t.stateBases[index], t.stateMasks[index] = uint16(rank<<stateBitCount-stateCount), 1<<stateBitCount-1
-		t.stateBitCounts[index], t.bitCounts[index] = stateBitCount, stateBitCount+uint8(countExtraBits(uint32(class)))
-		t.classes[index], t.isUnit[index] = class, class|stateBitCount == 0
+		t.stateBitCounts[index], t.bitCounts[index] = stateBitCount, stateBitCount+uint8(countExtraBits(uint32(class)))+signBitCount
+		t.classes[index] = class
 	}
 }
 
