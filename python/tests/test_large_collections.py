@@ -250,6 +250,19 @@ def test_paused_or_killed_process_blocks_the_updates_until_it_is_replaced(proces
     assert all(item._process.wait(20) for item in processes)
 
 
+def test_one_long_pass_causes_no_long_pause(monkeypatch):
+    def run_step(process):
+        clock.monotonic.return_value += next(durations)
+        return Findings(is_complete=True)
+
+    clock, durations = mock.Mock(**{"monotonic.return_value": 0}), iter([30, 2, 3, 600, 2])
+    monkeypatch.setattr("sparsemerge.commands.corpus_sweeper.time", clock)
+    sweeper = mock.Mock(_directory=Path("member"), _minimum_pause_seconds=1)
+    sweeper._stop_request.wait.side_effect = [False] * 4 + [True]
+    CorpusSweeper._repeat_sweep(sweeper, None, "contracts", run_step)
+    assert [call.args[0] for call in sweeper._stop_request.wait.call_args_list] == [1, 2, 2, 3, 2]
+
+
 def test_small_collection_whose_checks_are_slow_is_treated_as_a_large_one(monkeypatch):
     monkeypatch.setattr(corpus_monitor, "MAXIMUM_SMALL_FILE_COUNT", 1000)
     monkeypatch.setattr(corpus_monitor, "MAXIMUM_CHECK_SECONDS", 0)

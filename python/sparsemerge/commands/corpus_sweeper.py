@@ -22,8 +22,8 @@ logger = logging.getLogger(__name__)
 class CorpusSweeper:
     """Repeats passes over the recently read files, the largest directories, all used files and the exclusions.
 
-    Each has a process. A pause of the same length follows each pass, but at least `minimum_pause_seconds`. A change or
-    a blocked access starts a barrier at once. `add_unread_files` is called in another thread.
+    Each has a process. It pauses for the shorter of its last two passes, but at least `minimum_pause_seconds`.
+    A change or a blocked access starts a barrier at once. `add_unread_files` is called in another thread.
 
     Attributes:
         missing_paths: The files whose return is a change.
@@ -101,7 +101,7 @@ class CorpusSweeper:
         return is_changed
 
     def _repeat_sweep(self, process: FinderProcess, name: str, run_step: Callable[[FinderProcess], Findings]) -> None:
-        barrier, logged_seconds = SendBarrier(self._directory), 0.0
+        barrier, logged_seconds, elapsed_seconds = SendBarrier(self._directory), 0.0, 0.0
         try:
             with contextlib.closing(AccessThread()) as thread:
                 while True:
@@ -110,8 +110,9 @@ class CorpusSweeper:
                         self._add_findings(findings := thread.call_function(lambda: run_step(process), barrier.acquire))
                         barrier.release()
                         was_blocked |= thread.was_blocked
-                    # A long outage must not cause a long pause.
-                    duration_seconds = 0 if was_blocked else time.monotonic() - start_time
+                    # Neither an outage nor one pass that includes a start, a scan or a suspension causes a long pause.
+                    previous_seconds, elapsed_seconds = elapsed_seconds, time.monotonic() - start_time
+                    duration_seconds = 0 if was_blocked else min(previous_seconds, elapsed_seconds)
                     if duration_seconds > 2 * logged_seconds + 1:
                         logged_seconds = duration_seconds
                         logger.info("a check of all %s takes %.0f s, and runs beside training", name, duration_seconds)

@@ -8,6 +8,7 @@ import contextlib
 import functools
 import itertools
 import logging
+import os
 import queue
 import threading
 import time
@@ -19,7 +20,7 @@ logger = logging.getLogger(__name__)
 # An access counts as blocked after this many polls. Unlike a clock, they do not advance while the process is paused.
 BLOCKED_POLL_COUNT, POLL_INTERVAL_SECONDS = 20, 0.25
 
-# map_accesses uses this many threads once a sample of accesses has waited this long for each, as on a file server.
+# map_accesses uses this many threads once two samples of accesses have waited this long for each, as on a file server.
 ACCESS_THREAD_COUNT, SAMPLE_LENGTH, MINIMUM_WAIT_SECONDS = 64, 4, 0.0002
 
 Item = TypeVar("Item")
@@ -84,6 +85,11 @@ class AccessThread(threading.Thread):
         return future.result()
 
 
+# Those of _map_in_threads. Starting one takes as long as several accesses.
+_idle_threads = list[AccessThread]()
+os.register_at_fork(after_in_child=_idle_threads.clear)
+
+
 def call_in_access_thread(function: Callable[[], Result]) -> Result:
     """Is AccessThread.call_function in a new thread, unless the current thread is one."""
     if isinstance(threading.current_thread(), AccessThread):
@@ -106,12 +112,16 @@ def iterate_in_access_thread(items: Iterator[Result], batch_size: int, path: str
 
 def map_accesses(function: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
     """Returns the result for each item. On a local disk it uses no threads, which would be slower."""
-    results, start_time = list[Result](), time.perf_counter() - time.thread_time()
+    results, slow_count = list[Result](), 0
     while len(results) < len(items):
-        wait_seconds = time.perf_counter() - time.thread_time() - start_time
-        if results and wait_seconds > MINIMUM_WAIT_SECONDS * len(results) and len(items) > len(results) + SAMPLE_LENGTH:
+        # One slow sample can be a preemption.
+        if slow_count >= 2 and len(items) > len(results) + SAMPLE_LENGTH:
             results += _map_in_threads(function, items[len(results) :])
-        results += map(function, items[len(results) : len(results) + min(len(results) or SAMPLE_LENGTH, 64)])
+        sample = items[len(results) : len(results) + min(len(results) or SAMPLE_LENGTH // 2, 64)]
+        start_time = time.perf_counter() - time.thread_time()
+        results += map(function, sample)
+        wait_seconds = time.perf_counter() - time.thread_time() - start_time
+        slow_count = slow_count + 1 if wait_seconds > MINIMUM_WAIT_SECONDS * len(sample) else 0
     record_access(None)
     return results
 
@@ -121,12 +131,16 @@ def _map_in_threads(function: Callable[[Item], Result], items: Sequence[Item]) -
     bounds = [len(items) * index // thread_count for index in range(thread_count + 1)]
     jobs: list[tuple[AccessThread, concurrent.futures.Future[list[Result]]]] = []
     for start, end in itertools.pairwise(bounds):
-        with contextlib.closing(AccessThread()) as thread:
-            jobs.append((thread, thread.submit_function(functools.partial(list, map(function, items[start:end])))))
+        try:
+            thread = _idle_threads.pop()
+        except IndexError:
+            thread = AccessThread()
+        jobs.append((thread, thread.submit_function(functools.partial(list, map(function, items[start:end])))))
     for thread, future in jobs:
         while concurrent.futures.wait([future], POLL_INTERVAL_SECONDS / 2).not_done:
             if isinstance(caller, AccessThread):
                 caller.access = thread.access
+        _idle_threads.append(thread)
     return [result for _, future in jobs for result in future.result()]
 
 
