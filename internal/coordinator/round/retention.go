@@ -87,7 +87,7 @@ func (r *Run) archiveRun() {
 	clear(r.Evaluation.Reports)
 	clear(r.Evaluation.SampleCounts)
 	clear(r.Retained.Payloads)
-	r.Retained.Previews, r.Retained.CompressedStart = nil, protocol.BlobReference{}
+	r.Retained.Previews, r.Retained.CompressedStart, r.Retained.CompressedEnd.Refinement = nil, protocol.BlobReference{}, protocol.BlobReference{}
 	clear(r.Participants)
 	clear(r.TaskRecords)
 	r.Screening = Screening{}
