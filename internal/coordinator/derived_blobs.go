@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ type derivation struct {
 	name  string
 	isDue func(run *round.Run) bool
 	build func(ctx context.Context, built *derivedBlobs, version *model.Model) error
+	// maximumDelay, unless 0, bounds the time from the build to the proposal.
+	maximumDelay time.Duration
 	// built is nil unless blobs await their command.
 	built *derivedBlobs
 }
@@ -94,7 +97,8 @@ func newVersionFollower(run *runMachine, log *commandLog, weights *weightsCache,
 	f.derivations = []*derivation{
 		{name: "keyframe", isDue: (*round.Run).IsKeyframeDue, build: f.buildKeyframe},
 		{name: "checkpoint", isDue: (*round.Run).IsCheckpointDue, build: buildCheckpoint},
-		{name: "compressed checkpoint", isDue: (*round.Run).IsCompressedCheckpointDue, build: f.buildCompressedCheckpoint},
+		// A request for a plan awaits these blobs only for viewTimeout, and then gets a larger download.
+		{name: "compressed checkpoint", isDue: (*round.Run).IsCompressedCheckpointDue, build: f.buildCompressedCheckpoint, maximumDelay: viewTimeout / 6},
 	}
 	return f
 }
@@ -176,7 +180,8 @@ func (f *versionFollower) advanceWeights(ctx context.Context, parameterCount int
 	for index, buildError := range buildErrors {
 		kind := due[index]
 		buildError = errors.Join(buildError, kind.built.syncs.Wait())
-		if kind.built.proposeAt = monitoring.ObservePhase("derived_blobs", start).Add(2*time.Since(start) + minimumProposalDelay); buildError != nil {
+		delay := 2*time.Since(start) + minimumProposalDelay
+		if kind.built.proposeAt = monitoring.ObservePhase("derived_blobs", start).Add(min(delay, cmp.Or(kind.maximumDelay, delay))); buildError != nil {
 			kind.built.releaseBlobs()
 			kind.built, err = nil, fmt.Errorf("store a checkpoint or keyframe of version %d: %w", version, buildError)
 		}

@@ -14,6 +14,7 @@ import (
 // near its approximation, which are about equally likely. journal/exact-result.md has the sizes.
 const (
 	refinementFormatVersion = 4
+	typicalRefinementBits   = 12
 	mantissaBits            = 23
 	exponentBits            = 8
 	largestFiniteExponent   = 254
@@ -100,11 +101,9 @@ func writeRefinedStripe(writer *bitWriter, values, approximations []float32) {
 	for index, value := range values {
 		first, width, shortCount := points.findCandidates(approximations[index], math.Float32frombits(radius))
 		code := uint64(points.getOrdinal(value) - first)
-		if code >= shortCount {
-			code += shortCount
-			code, width = code>>1|code&1<<width, width+1
-		}
-		writer.writeBits(code, width)
+		extraWidth := (shortCount - 1 - code) >> 63 // A branch on code >= shortCount would be unpredictable.
+		code += shortCount * extraWidth
+		writer.writeBits(code>>extraWidth|code&extraWidth<<width, width+uint(extraWidth))
 	}
 }
 
@@ -130,8 +129,9 @@ func WriteRefinement(p *Partitioning, writer io.Writer, values []float32, approx
 	parts := make([][]byte, 1+divideRoundingUp(p.parameterCount, LevelBlockLength))
 	parts[0] = appendHeader(nil, refinementFormatVersion, p)
 	parallel.RunLoop(len(parts)-1, func(index int) {
-		blockStart, block := index*LevelBlockLength, bitWriter{output: make([]byte, blockHeaderSize)}
-		blockEnd, buffer := min(blockStart+LevelBlockLength, p.parameterCount), make([]float32, StripeLength)
+		blockStart, buffer := index*LevelBlockLength, make([]float32, StripeLength)
+		blockEnd := min(blockStart+LevelBlockLength, p.parameterCount)
+		block := bitWriter{output: make([]byte, blockHeaderSize, blockHeaderSize+(blockEnd-blockStart)*typicalRefinementBits/8)}
 		for start := blockStart; start < blockEnd; start += StripeLength {
 			stripe := values[start:min(start+StripeLength, blockEnd)]
 			approximate(start, buffer[:len(stripe)])
