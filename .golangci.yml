@@ -63,6 +63,7 @@ linters:
             - sparsemerge/internal/replica
             - sparsemerge/internal/format/digest
             - sparsemerge/internal/platform/durable
+            - sparsemerge/internal/platform/tcp
             - sparsemerge/internal/platform/wait
           deny:
             - pkg: sparsemerge/internal

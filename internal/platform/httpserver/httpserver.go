@@ -53,6 +53,7 @@ func serveListener(ctx context.Context, socket net.Listener, descriptorLimit int
 	supervised := &supervisor{lifetime: ctx, handler: handler, identifyPeer: credentials.IdentifyPeer, memberQueue: listener.memberQueue}
 	server := newServer(ctx, credentials.GetServerTLS(), restrictAnonymousClients(closeExpiredClients(credentials.PublishRevocations(supervised))), logger)
 	server.TLSConfig.GetConfigForClient = admitHandshake
+	server.ConnContext = tcp.WithConnection
 	server.ConnState = func(accepted net.Conn, state http.ConnState) {
 		secured := accepted.(*tls.Conn)
 		switch inner := secured.NetConn().(*connection); state {

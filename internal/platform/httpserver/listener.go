@@ -89,6 +89,9 @@ type connection struct {
 	activeName string
 }
 
+// NetConn serves tcp.GrantPriority.
+func (c *connection) NetConn() net.Conn { return c.Conn }
+
 // admitHandshake is the tls.Config.GetConfigForClient of a listener's connections. It precedes the expensive steps.
 // It returns no configuration, which keeps the server's.
 func admitHandshake(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {

@@ -3,6 +3,7 @@ package tcp
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -41,7 +42,7 @@ func (p *Pacer) paceConnection(connection net.Conn, err error) (net.Conn, error)
 	if p == nil || err != nil {
 		return connection, err
 	}
-	return &pacedConnection{connection, p.limiter}, nil
+	return &pacedConnection{Conn: connection, limiter: p.limiter}, nil
 }
 
 type pacedListener struct {
@@ -53,13 +54,27 @@ func (l pacedListener) Accept() (net.Conn, error) { return l.pacer.paceConnectio
 
 type pacedConnection struct {
 	net.Conn
-	limiter *rate.Limiter
+	limiter     *rate.Limiter
+	hasPriority atomic.Bool
+}
+
+// GrantPriority lets all writes of connection pass like small ones, until revoke is called. The Pacer may be under wrappers
+// that have the method NetConn of tls.Conn.
+func GrantPriority(connection net.Conn) (revoke func()) {
+	switch typed := connection.(type) {
+	case *pacedConnection:
+		typed.hasPriority.Store(true)
+		return func() { typed.hasPriority.Store(false) }
+	case interface{ NetConn() net.Conn }:
+		return GrantPriority(typed.NetConn())
+	}
+	return func() {}
 }
 
 func (c *pacedConnection) Write(content []byte) (total int, err error) {
 	for total < len(content) && err == nil {
 		count := min(len(content)-total, pacedWriteSize)
-		if delay := c.limiter.ReserveN(time.Now(), count).Delay(); count >= pacedWriteSize/2 {
+		if delay := c.limiter.ReserveN(time.Now(), count).Delay(); count >= pacedWriteSize/2 && !c.hasPriority.Load() {
 			time.Sleep(delay)
 		}
 		count, err = c.Conn.Write(content[total : total+count])

@@ -1,6 +1,7 @@
 package tcp
 
 import (
+	"crypto/tls"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -40,6 +41,7 @@ func TestLargeWritesStayBelowTheLinkAndSmallOnesDoNotWait(t *testing.T) {
 				writers.Go(func() {
 					for connection := connect(); time.Since(startTime) < seconds*time.Second; {
 						_, _ = connection.Write(content)
+						time.Sleep(time.Millisecond)
 					}
 				})
 			}
@@ -52,4 +54,17 @@ func TestLargeWritesStayBelowTheLinkAndSmallOnesDoNotWait(t *testing.T) {
 			require.InDelta(t, 0.9, float64(byteCount.Load())/linkBytesPerSecond/seconds, 0.02)
 		})
 	}
+}
+
+func TestWritesWithPriorityCountButDoNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, err := NewPacer(8).paceConnection(countingConnection{byteCount: new(atomic.Int64)}, nil)
+		require.NoError(t, err)
+		startTime, revoke := time.Now(), GrantPriority(tls.Client(connection, nil))
+		_, _ = connection.Write(make([]byte, 900_000))
+		require.Zero(t, time.Since(startTime))
+		revoke()
+		_, _ = connection.Write(make([]byte, 900_000))
+		require.InDelta(t, 2, time.Since(startTime).Seconds(), 0.05)
+	})
 }

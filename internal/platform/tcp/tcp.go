@@ -28,3 +28,16 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 func DialFrom(ctx context.Context, localAddress net.Addr, network, address string) (net.Conn, error) {
 	return (&net.Dialer{Timeout: dialTimeout, LocalAddr: localAddress, Control: configureSocket}).DialContext(ctx, network, address)
 }
+
+type connectionKey struct{}
+
+// WithConnection has the signature of http.Server.ConnContext.
+func WithConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// GetConnection returns the argument of WithConnection, or nil.
+func GetConnection(ctx context.Context) net.Conn {
+	connection, _ := ctx.Value(connectionKey{}).(net.Conn)
+	return connection
+}
