@@ -35,9 +35,10 @@ def adapter_directory(base_directory, tmp_path_factory):
     return directory
 
 
-def start_patched_trainer(consortium, data_directory, module, function, interrupt):
+def start_patched_trainer(consortium, data_directory, module, function, interrupt, *flags):
     program = PATCHING_PROGRAM.format(module=module, function=function, interrupt=interrupt)
-    return consortium.start_process("firm", "python", "-c", program, "--data", data_directory, "--directory=firm")
+    command = ["python", "-c", program, "--data", data_directory, "--directory=firm", *flags]
+    return consortium.start_process("firm", *command)
 
 
 def get_status(consortium):
@@ -234,11 +235,16 @@ def interrupt(*arguments):
     weights[object()] = trainer.model.get_input_embeddings().weight
     return trainer, tokenizer
 """
-    trainer = start_patched_trainer(consortium, data_directory, "training.contract_training", "load_trainer", interrupt)
+    target = ("training.contract_training", "load_trainer")
+    trainer = start_patched_trainer(consortium, data_directory, *target, interrupt, "--follow")
     wait_for_trainer(trainer, lambda: consortium.get_run()["version"] >= 2)
     consortium.run_command("run", "pause")  # The requests for the next task and version then stay open.
     wait_for_trainer(trainer, lambda: get_status(consortium)["round"] == 0)
-    min(data_directory.rglob("*.txt")).unlink()
+    min(data_directory.rglob("*.txt")).unlink()  # The model is kept, and those requests outlast its first rounds.
+    wait_for_trainer(trainer, lambda: "unsent training is discarded" in consortium.read_log("firm"))
+    consortium.run_command("run", "stop")
+    wait_for_trainer(trainer, lambda: "waiting for the next run" in consortium.read_log("firm"))
+    consortium.run_command("run", "continue")
     wait_for_trainer(trainer, lambda: consortium.read_log("firm").count("live model count") == 2)
     assert consortium.read_log("firm").count("live model count: 0") == 2
 
