@@ -1,11 +1,14 @@
 import dataclasses
 import math
+import statistics
 
 import pytest
 
 from sparsemerge import SparsemergeError
 from sparsemerge.agent.client import Task
+from sparsemerge.training.singular_values import HALVING_RATIO
 from sparsemerge.training.step_size import (
+    LARGE_ROSTER_COUNT,
     LIMIT_RATIO,
     MEASUREMENT_INTERVAL,
     RateController,
@@ -168,3 +171,34 @@ def test_dominant_directions_are_damped_throughout_a_long_run(round_number, expe
 def test_damping_falls_with_the_progress():
     task = Task("", "train", "", 0, "", "", 1, 1, "", "", 1, 0, INITIAL_RATE, local_divergence=0.1, progress=0.5)
     assert 0 < train_round(RateController(StepSizes.from_task(task)), 100, 1).shrinkage_strength < 0.5
+
+
+@pytest.mark.parametrize("progress", [0, 0.3, 0.6, 0.9, 1])
+def test_a_large_roster_shrinks_fewer_changes_and_damps_their_mean_as_much(progress):
+    def compute_mean_factor(strengths):
+        return statistics.mean((HALVING_RATIO + item) / (HALVING_RATIO + item * HALVING_RATIO) for item in strengths)
+
+    def list_strengths(roster_count):
+        sizes = dataclasses.replace(PLANNED, round=1, progress=progress, roster_count=roster_count)
+        return [
+            train_round(RateController(sizes), 100, 1, 0.3 + index / 1e5).shrinkage_strength for index in range(4000)
+        ]
+
+    expected, actual = list_strengths(LARGE_ROSTER_COUNT - 1), list_strengths(LARGE_ROSTER_COUNT)
+    assert set(expected) == {(1 - progress) ** 2}
+    assert set(actual) <= {0, 1}
+    assert compute_mean_factor(actual) == pytest.approx(compute_mean_factor(expected), abs=0.01)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "curvature", "expected_steps"),
+    [(PLANNED, 100, [1, 16, 256]), (PLANNED, 1e10, [1, 4, 16, 64, 128, 192, 256]), (UNPLANNED, 100, None)],
+)
+def test_a_large_roster_measures_less_only_while_the_planned_change_is_within_the_limit(
+    sizes, curvature, expected_steps
+):
+    def list_measured_steps(roster_count):
+        controller = RateController(dataclasses.replace(sizes, roster_count=roster_count))
+        return [step for step in range(1, 300) if train_round(controller, curvature, 1).measurement_count]
+
+    assert list_measured_steps(LARGE_ROSTER_COUNT) == (expected_steps or list_measured_steps(1))

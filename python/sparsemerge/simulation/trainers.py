@@ -71,7 +71,7 @@ class SimulatedTrainer:
         assert task is not None
         self._controller = result.controller
         self.clock.charge_probes(result.pass_count)
-        if job.schedule.step_count and job.sizes.has_shrinkage:
+        if job.schedule.step_count and result.controller.shrinkage_strength:
             self.clock.charge_shrinkage()
         self.agent.submit_delta(
             task,

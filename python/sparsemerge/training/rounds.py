@@ -120,9 +120,7 @@ class RoundLoop:
 
     def start_from_task(self, task: Task) -> None:
         """Makes the next iteration begin with `task`. An extension of the run can follow a finished task."""
-        self._pipeline = Pipeline(
-            self._agent, task, lambda version: self.task.state != "train" or self._evaluator.is_due(version)
-        )
+        self._pipeline = Pipeline(self._agent, task, self._needs_version)
         self._newest_version = 0
         self._start_point: torch.Tensor | None = None  # That of the newest version, until the model has moved to it.
         self._versions.clear()
@@ -176,6 +174,9 @@ class RoundLoop:
         for candidate in self._candidates.iterate_candidates():
             self._evaluate_version(*candidate, is_final=True)
         self.final_version = version
+
+    def _needs_version(self, version: int) -> bool:
+        return self.task.state != "train" or self._evaluator.is_due(version, self._controller.sizes.has_large_roster)
 
     def _finish_step(self, bar: tqdm, current_round: Round) -> bool:
         """Returns whether the round takes another step."""

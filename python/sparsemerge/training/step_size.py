@@ -5,6 +5,7 @@ The trainer and the simulator both use it. journal/one-step-size-rule.md has the
 
 import dataclasses
 import math
+import random
 from typing import Protocol
 
 from sparsemerge.agent.client import Task
@@ -18,6 +19,11 @@ LIMIT_RATIO = 1.5
 DAMPING, MAXIMUM_CORRECTION = 0.4, 4.0
 # The steps between two measurements of the divergence grow by this ratio, up to the interval.
 MEASUREMENT_RATIO, MEASUREMENT_INTERVAL = 4, 64
+# From this roster size on, a version averages enough members that each can measure and shrink only part of its changes.
+# journal/submission-cost.md has the measurements.
+LARGE_ROSTER_COUNT = 64
+# In such a roster, the ratio and the interval are this many times larger after a divergence that is within its limit.
+LARGE_ROSTER_INTERVAL_FACTOR = 4
 # The divergence saturates, so a change that is scaled by less than this is measured again, a few times at most.
 UNVERIFIED_FACTOR, MEASUREMENT_ATTEMPT_COUNT = 0.5, 4
 # Shrinkage is biased, and annealed steps oscillate less, so its strength is this power of the run's remaining share.
@@ -74,6 +80,11 @@ class StepSizes:
         """Whether the singular values of the round's change are shrunk."""
         return self.local_divergence > 0 and self.round > 0
 
+    @property
+    def has_large_roster(self) -> bool:
+        """Whether the roster has at least LARGE_ROSTER_COUNT members."""
+        return self.roster_count >= LARGE_ROSTER_COUNT
+
     @classmethod
     def from_task(cls, task: Task, private_learning_rate: float | None = None) -> "StepSizes":
         """A member that takes private steps passes their rate, which replaces the planned change."""
@@ -98,6 +109,8 @@ class RateController:
     relative_rate: float = 1.0
     # The factor by which finish_round has multiplied the last change for repeated data.
     data_weight: float = 1.0
+    # The strength with which finish_round has shrunk the last change, or 0.
+    shrinkage_strength: float = 0.0
     # The last measured divergence over the mean square of its change.
     sensitivity: float = 0.0
     token_count: int = 0
@@ -123,16 +136,29 @@ class RateController:
 
         `epoch_count` is the member's passes over its data in this run. Above 1, it lowers `data_weight`.
         """
-        self.data_weight = 1
+        self.data_weight, self.shrinkage_strength = 1, 0
         if self.sizes.local_divergence:
             correction = self._limit_change(change, max(1, step_count), 1)
             self.relative_rate *= min(MAXIMUM_CORRECTION, correction) ** DAMPING
-            if self.sizes.has_shrinkage:
-                change.shrink_singular_values((1 - self.sizes.progress) ** SHRINKAGE_EXPONENT)
+            self.shrinkage_strength = self._choose_shrinkage_strength(change)
+            if self.shrinkage_strength:
+                change.shrink_singular_values(self.shrinkage_strength)
             self.data_weight = self._compute_data_weight(epoch_count)
             if self.data_weight < 1:
                 change.scale_values(self.data_weight)
         self.previous_step_count, self.token_count = self.previous_step_count + max(1, step_count), 0
+
+    def _choose_shrinkage_strength(self, change: LocalChange) -> float:
+        """In a large roster, a random share of the changes gets the strength 1, and the others 0.
+
+        A direction at HALVING_RATIO then keeps the same size in the members' mean as if all got the planned strength.
+        """
+        strength = (1 - self.sizes.progress) ** SHRINKAGE_EXPONENT if self.sizes.has_shrinkage else 0
+        if not self.sizes.has_large_roster:
+            return strength
+        # This seed differs between members and rounds, but not between one member's processes.
+        generator = random.Random(hash((change.compute_rms(), self.previous_step_count)))
+        return float(generator.random() < 2 * strength / (1 + strength))
 
     def _compute_data_weight(self, epoch_count: float) -> float:
         """Spreads a fixed total weight evenly over the passes after the first that the run has time for.
@@ -158,21 +184,25 @@ class RateController:
             return 1
         total_step_count = self.previous_step_count + step_count
         is_measured = total_step_count >= self.next_measurement_step
-        if is_measured:
-            self.next_measurement_step = min(
-                MEASUREMENT_RATIO * total_step_count, total_step_count + MEASUREMENT_INTERVAL
-            )
+        planned_rms = self._compute_planned_rms(step_count, progress)
         for _ in range(MEASUREMENT_ATTEMPT_COUNT if is_measured else 1):
             if is_measured:
                 self.sensitivity = min(LARGEST_DIVERGENCE, change.measure_divergence()) / rms**2
             safe_rms = math.sqrt(self.sizes.local_divergence / self.sensitivity) if self.sensitivity > 0 else math.inf
-            expected_rms = min(safe_rms, self._compute_planned_rms(step_count, progress))
+            expected_rms = min(safe_rms, planned_rms)
             factor = min(1.0, (LIMIT_RATIO if self.previous_step_count else 1) * expected_rms / rms)
             if factor < 1:
                 change.scale_values(factor)
                 rms, self.relative_rate = rms * factor, self.relative_rate * factor
             if factor > UNVERIFIED_FACTOR:
                 break
+        if is_measured:
+            # The planned size at the round's end is planned_rms / sqrt(progress).
+            is_within_limit = bool(self.sizes.round_change) and safe_rms * math.sqrt(progress) > planned_rms
+            spacing = LARGE_ROSTER_INTERVAL_FACTOR if is_within_limit and self.sizes.has_large_roster else 1
+            self.next_measurement_step = min(
+                spacing * MEASUREMENT_RATIO * total_step_count, total_step_count + spacing * MEASUREMENT_INTERVAL
+            )
         return expected_rms / rms
 
     def _compute_planned_rms(self, step_count: int, progress: float) -> float:

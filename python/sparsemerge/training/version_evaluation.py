@@ -21,6 +21,9 @@ MAXIMUM_TIME_SHARE = 0.02
 MAXIMUM_LOSS = 1e9
 # Evaluation may take this many seconds per version before each of these versions, because runs overshoot early.
 EARLY_BUDGET_SECONDS = {8: 1.5, 64: 0.2}
+# The cluster pauses a run after this many scores that exceed the best one by this share of the base loss. See
+# comparison/regression.go.
+PAUSE_SCORE_COUNT, PAUSE_TOLERANCE = 3, 0.04
 
 
 def choose_stride(version: int, evaluation_seconds: float, round_seconds: float) -> int:
@@ -60,12 +63,20 @@ class VersionEvaluator:
         self._public_tokens = public_tokens if has_public_loss else []
         self.has_sample = bool(evaluate or self._public_tokens)
         self._base_losses: tuple[float, float] | None = None
-        self._evaluation_seconds = 0.0
+        self._evaluation_seconds, self._lowest_loss = 0.0, math.inf
+        self._regression_count = 0  # The newest consecutive scores that can count towards a pause.
 
-    def is_due(self, version: int) -> bool:
-        """Returns whether to evaluate `version`, which has just arrived."""
+    def is_due(self, version: int, has_large_roster: bool = False) -> bool:
+        """Returns whether to evaluate `version`, which has just arrived.
+
+        Noise rejects few versions if many members vote, so they need half as many candidates for the best version.
+        After a regression they evaluate twice as often instead, so that a pause takes no longer.
+        """
         round_seconds = (time.monotonic() - self._first_time) / max(1, version - self._first_task.version)
-        stride = choose_stride(version, self._evaluation_seconds, round_seconds)
+        seconds = self._evaluation_seconds
+        if has_large_roster and version >= min(EARLY_BUDGET_SECONDS) and self._regression_count < PAUSE_SCORE_COUNT:
+            seconds *= 0.5 if self._regression_count else 2
+        stride = choose_stride(version, seconds, round_seconds)
         return self.has_sample and version % stride == 0
 
     def evaluate_version(self, version: int, is_final: bool = False, is_preview: bool = False) -> None:
@@ -88,6 +99,9 @@ class VersionEvaluator:
         loss, base_loss = public if self._is_private else held_out
         if math.isfinite(base_loss):
             loss, damage = (min(MAXIMUM_LOSS, item) if math.isfinite(item) else MAXIMUM_LOSS for item in (loss, damage))
+            is_regression = damage > DAMAGE_LIMIT or loss > self._lowest_loss + PAUSE_TOLERANCE * base_loss
+            self._regression_count = self._regression_count + 1 if is_regression else 0
+            self._lowest_loss = min(self._lowest_loss, loss)
             task = dataclasses.replace(self._first_task, version=version, is_preview=is_preview)
             # The cluster knows that every loss of a private run is of public text.
             self._agent.send_losses(task, loss, base_loss, is_final, self._is_private and not task.privacy, damage)

@@ -1,0 +1,46 @@
+from unittest import mock
+
+import pytest
+from tiny_models import create_model
+
+from sparsemerge.agent.client import Task
+from sparsemerge.training import version_evaluation
+from sparsemerge.training.version_evaluation import PAUSE_SCORE_COUNT, VersionEvaluator
+
+ROUND_SECONDS, EVALUATION_SECONDS, VERSION_COUNT = 5, 1.5, 400
+
+
+@pytest.fixture
+def list_evaluated_versions(base_directory, monkeypatch):
+    def run_evaluator(has_large_roster, regression_version=VERSION_COUNT):
+        def compute_loss():
+            clock.monotonic.return_value += EVALUATION_SECONDS
+            return 4 - version / 1000 + 0.6 * (version >= regression_version)
+
+        clock.monotonic.return_value = 0
+        evaluator = VersionEvaluator(mock.Mock(), task, model, [], compute_loss, rehearsal, is_private=False)
+        for version in range(VERSION_COUNT):
+            clock.monotonic.return_value = ROUND_SECONDS * version
+            if evaluator.is_due(version, has_large_roster):
+                evaluator.evaluate_version(version)
+        return list(evaluator.losses)
+
+    model, task = create_model(base_directory), Task("", "train", "", 0, "", "", 1, 1, "", "", 1, 0, 1)
+    rehearsal = mock.Mock(**{"measure_damage.return_value": 0, "measure_loop_damage.return_value": 0})
+    monkeypatch.setattr(version_evaluation, "time", clock := mock.Mock())
+    return run_evaluator
+
+
+def test_a_large_roster_evaluates_the_first_versions_and_half_of_the_later_ones(list_evaluated_versions):
+    assert list_evaluated_versions(False) == [*range(8), *range(8, 64, 8), *range(64, VERSION_COUNT, 16)]
+    assert list_evaluated_versions(True) == [*range(8), *range(16, 64, 16), *range(64, VERSION_COUNT, 32)]
+
+
+def test_a_large_roster_reports_the_scores_for_a_pause_no_later(list_evaluated_versions):
+    for regression_version in range(64, 129, 3):
+        expected, actual = (
+            [item for item in list_evaluated_versions(is_large, regression_version) if item >= regression_version]
+            for is_large in (False, True)
+        )
+        assert actual[PAUSE_SCORE_COUNT - 1] <= expected[PAUSE_SCORE_COUNT - 1]
+        assert actual[-3:] == expected[-3:]
