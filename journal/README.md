@@ -91,6 +91,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [A trainer stalled after its agent's socket was deleted](missing-agent-socket.md)
 - [Between the model and the agent](python-hand-over.md)
 - [Real trainers against the simulator](real-trainer-overhead.md)
+- [The cost of a submission](submission-cost.md)
 - [Inclusion across a restart of the agent](restarted-agents.md)
 - [Detecting a restored member directory](state-marks.md)
 - [Who goes first](submission-order.md)

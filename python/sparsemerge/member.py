@@ -148,7 +148,7 @@ class Member:
             model: A PEFT model with the run's base model and adapter layout.
             tokenizer: If given, it is compared with the run's.
             evaluate: Returns the loss of `model` on held-out data. It is called once without the adapter, and then
-                with as many versions as fit in 2% of the time. The operator receives these numbers.
+                with as many versions as fit in about 2% of the time. The operator receives these numbers.
             objective: The name of what the loop trains. The run must declare it.
             privacy: Takes every step, with differential privacy. The operator then receives no held-out losses.
             run: The run for which `model` was prepared, from get_run. A replacement raises RunReplacedError.
