@@ -28,7 +28,6 @@ def count_relative_costs(trainer: BatchedTrainer, batch: Batch, probe_tokens: to
 
 def _count_operations(function: Callable[..., Any], *arguments: Any) -> int:
     formulas = {torch.ops.mkldnn._linear_pointwise: _count_linear} if torch.backends.mkldnn.is_available() else {}
-    formulas[torch.ops.aten.linalg_inv_ex] = _count_inverse
     with FlopCounterMode(display=False, custom_mapping=formulas) as counter:
         function(*arguments)
     return counter.get_total_flops()
@@ -37,7 +36,3 @@ def _count_operations(function: Callable[..., Any], *arguments: Any) -> int:
 def _count_linear(input_shape: torch.Size, *_: Any, out_shape: torch.Size) -> int:
     """PyTorch has no formula for the oneDNN product of the frozen layers."""
     return 2 * math.prod(input_shape) * out_shape[-1]
-
-
-def _count_inverse(input_shape: torch.Size, *_: Any, out_shape: torch.Size) -> int:
-    return 2 * math.prod(input_shape) * input_shape[-1]
