@@ -90,6 +90,11 @@ def test_the_divergence_is_measured_once_per_interval_however_short_the_rounds(s
     assert 30 <= sum(train_round(controller, 100, step_count).measurement_count for _ in range(round_count)) <= 34
 
 
+def test_a_first_step_far_above_the_plan_is_measured_once():
+    change = train_round(RateController(PLANNED), 100, 1, step_per_rate=100)
+    assert (change.measurement_count, change.rms) == (1, pytest.approx(ROUND_CHANGE))
+
+
 def test_an_explicit_rate_is_neither_measured_nor_changed():
     change = train_round(RateController(StepSizes(INITIAL_RATE)), 1e10, 100)
     assert (change.measurement_count, change.rms) == (0, pytest.approx(5 * INITIAL_RATE))

@@ -185,12 +185,16 @@ class RateController:
         total_step_count = self.previous_step_count + step_count
         is_measured = total_step_count >= self.next_measurement_step
         planned_rms = self._compute_planned_rms(step_count, progress)
+        limit_ratio = LIMIT_RATIO if self.previous_step_count else 1
+        if is_measured and (factor := limit_ratio * planned_rms / rms) <= UNVERIFIED_FACTOR:
+            change.scale_values(factor)  # A measurement before this would have to be repeated.
+            rms, self.relative_rate = rms * factor, self.relative_rate * factor
         for _ in range(MEASUREMENT_ATTEMPT_COUNT if is_measured else 1):
             if is_measured:
                 self.sensitivity = min(LARGEST_DIVERGENCE, change.measure_divergence()) / rms**2
             safe_rms = math.sqrt(self.sizes.local_divergence / self.sensitivity) if self.sensitivity > 0 else math.inf
             expected_rms = min(safe_rms, planned_rms)
-            factor = min(1.0, (LIMIT_RATIO if self.previous_step_count else 1) * expected_rms / rms)
+            factor = min(1.0, limit_ratio * expected_rms / rms)
             if factor < 1:
                 change.scale_values(factor)
                 rms, self.relative_rate = rms * factor, self.relative_rate * factor
