@@ -3,7 +3,6 @@
 import concurrent.futures
 import contextlib
 import logging
-import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import CancelledError, Future
@@ -53,7 +52,7 @@ class Pipeline:
         self._needs_version = needs_version
         self._end_time = time.monotonic() + task.training_seconds
         self._prefetcher: Prefetcher | None = None
-        self._submission_end: threading.Event | None = None
+        self._submission_end: Future[None] | None = None
         self._next_task: Future[tuple[Task, float, bool]] = Future()
         self._is_closed = False
 
@@ -67,7 +66,7 @@ class Pipeline:
         # A long poll outlasts the context. It must not retain the model through the callback or a stored traceback.
         self._prefetcher, self._needs_version = None, lambda _: False
         if self._submission_end and exception_type is not KeyboardInterrupt:
-            self._submission_end.wait(CLOSE_TIMEOUT_SECONDS)
+            concurrent.futures.wait([self._submission_end], CLOSE_TIMEOUT_SECONDS)
         self._is_closed = True
 
     def get_remaining_seconds(self) -> float:
@@ -116,10 +115,10 @@ class Pipeline:
             try:
                 is_accepted = send_delta()
             finally:
-                submission_end.set()
+                submission_end.set_result(None)
             return self._wait_for_task(task if is_accepted else None)
 
-        self._submission_end = submission_end = threading.Event()
+        self._submission_end = submission_end = Future[None]()
         self._next_task = run_in_background(send_and_wait)
 
     def skip_submission(self) -> None:
