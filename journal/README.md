@@ -46,6 +46,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [The operator's own loss curve](operator-evaluation.md)
 - [The result follows from a paired evaluation, or is undecided](paired-evaluation.md)
 - [Only exact scores of most members deliver a version](exact-vote.md)
+- [The wait for the exact result](exact-result.md)
 - [The result and the pauses follow from votes](result-votes.md)
 - [The result of a run](run-result.md)
 - [Screening judged by the loss that it saves](screening-by-loss-saved.md)

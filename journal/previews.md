@@ -63,7 +63,7 @@ its deltas, which takes `1 / (1 - s)` times their bytes. The retention of 64 rou
 
 ## Losses and the result
 
-An exact version costs a member 0.85 to 0.89 of its float32 size: 232 to 241 s at the reference, in four runs. Coding it against the preview would save about 30% (calculated), and was not built.
+An exact version costs a member 0.85 to 0.89 of its float32 size: 232 to 241 s at the reference, in four runs. Coding it against the preview would save about 30% (calculated), and was [built later](exact-result.md).
 So a run's periodic losses are those of previews. The tolerances of a warning and a pause are 1% and 4% of the base loss. The one pair that was compared, on a tiny model, differed by 0.16%, in the preview's favor.
 
 Previews also nominate the best version. Exact losses of all three of the start, the best and the last version in every run would take a second download, of a checkpoint and its deltas.
