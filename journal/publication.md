@@ -54,3 +54,52 @@ The weights are hashed in a second pass, while the preview is on its way. Caches
 | A digest per partition of the preview | none while the link is the limit | State on the leader and in each member |
 
 The wrong guess was that the exact delta dominates. Its transfer mostly hides the leader's computation.
+
+## The delta was sent twice
+
+At 400M parameters, 2.1 s passed from the last sums to the version. The guess was the leader's computation. But that overlaps the delta's transfer, and **the transfer took twice its time.**
+
+Three replicas on the emulated network (1 Gbit/s, 80 ms, packets of 9,000 bytes) showed it, with a blob of 72 MB and one of 14 MB 0.29 s later. The limit is 1.0 s until the commit: 86 MB and four round trips.
+A relay's timeout included its own read from the leader, so the first large blob demoted it. From then on the leader sent everything twice, on 48 connections that overflowed its link's buffer.
+
+| Median of five to seven publications after the first, on a busy host | Seconds | MB offered to the leader's link |
+| --- | --- | --- |
+| Before | 1.85 | 222 to 263 |
+| No timeout for relays (not safe) | 1.43 | 117 to 137 |
+| The same with half as many concurrent ranges; and with the small blob relayed too | 1.80; 1.36 | 109 to 125; 91 to 100 |
+| The timeout starts with the follower's own range. One very late range excludes the relay for 30 s | 1.72 | 149 to 180 |
+| **Ten late ranges in a row do; 12 ranges from the leader at a time; relays from 12 MiB** | 1.31 | 97 to 117 |
+| The same with 8 ranges; with a timeout of 0.5 s instead of 0.25 s | 1.33; 1.39 | 95 to 110 |
+
+The chosen variant by itself, alternately: 2.12, 1.86 and 1.84 s before, and 1.26, 1.40 and 1.40 s after. One blob of 400 MB and one of 80 took 7.5 and 5.5 s (one run).
+
+A leader's first publication has cold connections, and takes about 2 s in every variant. It was what excluded the relay in the fourth row.
+
+| Other changes, each by itself | Before | After |
+| --- | --- | --- |
+| Stripes without sums are tested, not rounded and rewritten: CPU seconds at 40M, three runs on an EPYC | 0.28, 0.28, 0.28 | 0.21, 0.21, 0.18 |
+| One pass computes both digests | 0.29, 0.29, 0.28 | 0.26, 0.26, 0.25 |
+| The delta is hashed while it is encoded: that stage at 400M on 8 cores, from a histogram | 0.20 s | 0.16 s |
+
+Flushing a blob to the disk during its download (`31819174`, removed again) gained nothing that the noise shows: 1.54, 1.44 and 1.53 s without it, and 1.34, 1.44 and 1.55 s with it.
+A slower disk might differ. One further run without it ended in a change of the leader on the overloaded host.
+
+The whole stage was measured with 40 members, 400M parameters, six stores and `GOMAXPROCS=8`, on that network and in memory. The delta had 45 MB, where 400 members give 72.
+
+| From the close to the version, seconds, rounds 2 to 5 of each run | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| 0.6.0 | 2.7 to 3.8 | 2.5 to 3.3 | 2.2 to 3.5 |
+| 0.7.0 with its pacing, without these changes; on another host, and ended early | 2.2, 2.7 | 2.9 | 2.2 to 2.4 |
+| 0.7.0 | 1.7 to 2.0 | 1.9 to 2.0 | 1.9 to 2.3 |
+
+**The goal of 1.5 s is missed,** and the versions still came every 6.6 to 6.8 s in both releases. The leader plans a round's length; why it did not shorten in five rounds was not isolated. The run with 400 members on 30 machines was not repeated.
+
+**What stands in the way.** The 1.9 s are 0.6 s for the sums, 0.16 s for the delta's encoding, and 1.1 s for its replication, which hides the preview's 0.25 s and the digests' 0.3 s.
+The leader's link carries the delta twice in series: inwards as sums, and outwards as a blob whose digest needs its last byte.
+
+| Not built | Gain at 400 x 400M (calculated) | Cost |
+| --- | --- | --- |
+| The stores send their sums to all replicas, which each encode the delta | 0.6 to 0.8 s | A new protocol, and 4 bytes per parameter on each follower |
+| Blocks are replicated before the delta has a digest | 0.3 s | Blobs without a name in the transport |
+| Sums arrive in flat order, and are encoded as they come | at most 0.2 s | Every block needs the last store |
+| The sums of the first 90% of the updates are sent before the close | 0.2 s, since the rest still has two thirds of the entropy | Two results per partition |

@@ -81,3 +81,48 @@ Only a new update format with several entries per symbol, together with fewer co
 | Not validating stale updates | about 5 ms, calculated | A late update above the bound would not be refused and logged |
 | `O_DIRECT` for updates | up to 5 ms, estimated | The merge and screening would read 600 MB per round from the disk, and not every file system has it |
 | Screening from the merge's read of an update; storing an upload without hashing it again | 0.8 and 0.5 ms, from the profile | Each couples two packages, and the second removes a check |
+
+## Why the figure doubled after 0.5.0
+
+`server_cpu_seconds_per_update` at the reference on loopback went from 0.066 to 0.13. **Most of that is the workload and the divisor.** The decoder had not changed.
+These are `perf` profiles of all servers, with 100 members and six rounds, one run each on five cores of a busy Xeon. They include the servers' start.
+
+| | 0.5.0 | 0.6.0 | Cause |
+| --- | --- | --- | --- |
+| Reported per upload; per saved update | 0.083; 0.138 | 0.181; 0.212 | |
+| Uploads for 360 saved updates | 600 | 423 | The divisor: selected uploaders removed most stale uploads, which are neither copied nor merged. That is a factor of 1.4 of the 2.2 |
+| Entries per update; levels above 1 | 1.8 to 2.0M; 1% | 2.5M; 9% | The workload: simulated updates now fill their byte limit |
+| Decoding, CPU seconds | 13.1 | 26.5 | Those entries, and a mispredicted branch. The screening's decodings are about an eighth |
+| The screening, without its decodings | about 1 | about 4 | The code: two aggregators measure each update |
+| Previews, keyframes and the compressed checkpoint | 0 | about 8 | The code. They cost the same with 400 members, so a quarter as much per update |
+| Kernel; SHA-256 | 9.9; 7.9 | 11.1; 9.6 | |
+| All | 54 | 87 | |
+
+The host's load differed between the runs. Decoding one update of each release in the same process took 19 to 23 and 29 to 30 ms, a smaller ratio than the profiles have.
+With 400 members, decoding and its consumers take 47%, the screening's other work 5%, and hashing the updates 5%.
+
+### Levels without a branch
+
+At 9% of levels above 1, about half of the magnitudes' states read a bit, so the branch for level 1 was unpredictable. Levels up to 4 now come from a table, and only the validation
+computes the norm and the largest level. The figures are nanoseconds to validate / to merge an entry: the best of five alternating runs on an EPYC, and the middle of three such.
+
+| `BenchmarkSegments`: density, mean excess of a level | 25%, 0.1 (the reference) | 22%, 0.01 | 4%, 0.2 |
+| --- | --- | --- | --- |
+| Before | 7.7 / 7.1 | 6.4 / 5.7 | 9.5 / 8.9 |
+| No branch, and the context from tables | 8.0 / 7.0 | 8.1 / 7.0 | 8.3 / 7.3 |
+| No branch | 7.5 / 6.3 | 7.7 / 6.6 | 8.1 / 6.9 |
+| The branch only in contexts where it is predictable | 7.7 / 6.6 | 7.3 / 6.0 | 8.5 / 7.4 |
+| **No branch, and the bit position advances first** | 7.2 / 6.1 | 7.2 / 6.1 | 7.8 / 6.8 |
+
+So it gains 6 to 24%, and **costs 7 to 12% where nearly all levels are 1.** A similar variant validated updates of 0.4% density a third slower, because each stripe costs a call.
+
+| The reference on loopback, `--server-cores 4 --rounds 6`, alternately on a shared EPYC | CPU ms per update |
+| --- | --- |
+| 0.6.0; 0.7.0 before these changes | 159, 128, 124; 132, 132, 123 |
+| 0.6.0; 0.7.0 with them, [the publication's](publication.md#the-delta-was-sent-twice) and the pacing | 138, 143, 113; 111, 143, 108 |
+
+The fixes of 0.7.0 cost nothing measurable, and the gain is within the host's noise. **The goal of 0.066 is missed.** Two decodings alone take 0.033 s on a quiet core.
+
+- **Wrong guess, for the third time:** that fewer instructions suffice. Tables for the context gained 15% on the Xeon, whose other hyperthreads were busy, and nothing on the EPYC.
+- Comparing signs without inlining, or unrolled, gained 5 and 14% of the screening and was dropped: the references' 8 MB stream from the L3 cache for each update.
+- 32-bit state tables saved two instructions and no time.
