@@ -16,7 +16,7 @@ func BenchmarkPutDuringCheckpoint(b *testing.B) {
 		store, err := OpenStore(b.TempDir())
 		require.NoError(b, err)
 		content := make([]byte, 500_000)
-		checkpoint, err := store.stageStream(0, false, func(writer io.Writer) (err error) {
+		checkpoint, err := store.stageStream(0, func(writer io.Writer) (err error) {
 			for written := 0; written < 640_000_000 && err == nil; written += len(content) {
 				_, err = writer.Write(content)
 			}

@@ -8,7 +8,3 @@ import "os"
 func flushInChunks(*os.File, int64, *diskHealth) error {
 	return nil
 }
-
-func flushCompletedChunks(*os.File, int64, int64, *diskHealth) error {
-	return nil
-}

@@ -42,7 +42,7 @@ func (s *Store) PutBlob(content []byte) (digest.Digest, error) {
 
 // PutStream durably stores the bytes that write produces. The blob is pinned until release is called.
 func (s *Store) PutStream(write func(io.Writer) error) (name digest.Digest, size int64, release func(), err error) {
-	staged, err := s.stageStream(0, false, write)
+	staged, err := s.stageStream(0, write)
 	if err != nil {
 		return digest.Digest{}, 0, nil, err
 	}
@@ -54,10 +54,10 @@ func (s *Store) PutStream(write func(io.Writer) error) (name digest.Digest, size
 	return staged.name, staged.size, release, nil
 }
 
-// StageBlob copies source and checks that its digest is name. It writes a large blob to the disk meanwhile, so that little is
-// left for CommitBlob. A caller that receives many blobs in sequence stages each one and commits them concurrently.
+// StageBlob copies source and checks that its digest is name, without waiting for the disk. A caller that
+// receives many blobs in sequence stages each one and commits them concurrently.
 func (s *Store) StageBlob(name digest.Digest, source io.Reader) (*Staged, error) {
-	staged, err := s.stageStream(getSubdirectoryIndex(name), true, func(writer io.Writer) error {
+	staged, err := s.stageStream(getSubdirectoryIndex(name), func(writer io.Writer) error {
 		_, err := io.Copy(writer, source)
 		return err
 	})
@@ -68,9 +68,9 @@ func (s *Store) StageBlob(name digest.Digest, source io.Reader) (*Staged, error)
 	return staged, err
 }
 
-// StageStream is StageBlob for content whose digest is not known yet. It does not wait for the disk.
+// StageStream is StageBlob for content whose digest is not known yet.
 func (s *Store) StageStream(source io.Reader) (*Staged, error) {
-	return s.stageStream(rand.IntN(subdirectoryCount), false, func(writer io.Writer) error {
+	return s.stageStream(rand.IntN(subdirectoryCount), func(writer io.Writer) error {
 		_, err := io.Copy(writer, source)
 		return err
 	})
@@ -86,7 +86,7 @@ func (b *Staged) DiscardBlob() {
 	b.file.DiscardFile()
 }
 
-func (s *Store) stageStream(subdirectoryIndex int, flushesEarly bool, write func(io.Writer) error) (*Staged, error) {
+func (s *Store) stageStream(subdirectoryIndex int, write func(io.Writer) error) (*Staged, error) {
 	finish := s.health.startOperation()
 	file, err := durable.CreateTemporary(s.getSubdirectory(subdirectoryIndex))
 	if finish(); err != nil {
@@ -96,7 +96,7 @@ func (s *Store) stageStream(subdirectoryIndex int, flushesEarly bool, write func
 	hash := sha256.New()
 	buffer := writeBuffers.Get().(*bufio.Writer)
 	defer writeBuffers.Put(buffer)
-	buffer.Reset(io.MultiWriter(stagedWriter{staged, flushesEarly}, hash))
+	buffer.Reset(io.MultiWriter(stagedWriter{staged}, hash))
 	if err = write(buffer); err == nil {
 		err = buffer.Flush()
 	}
@@ -142,19 +142,12 @@ func (s *Store) recordWriteFailure(err error) error {
 	return s.health.recordFailure(fmt.Errorf("%w: %w", ErrWriteFailed, err))
 }
 
-type stagedWriter struct {
-	staged       *Staged
-	flushesEarly bool
-}
+type stagedWriter struct{ staged *Staged }
 
 func (w stagedWriter) Write(content []byte) (int, error) {
-	health, start := &w.staged.store.health, w.staged.size
-	finish := health.startOperation()
+	defer w.staged.store.health.startOperation()()
 	byteCount, err := w.staged.file.Write(content)
-	finish()
-	if w.staged.size += int64(byteCount); err == nil && w.flushesEarly {
-		err = flushCompletedChunks(w.staged.file.File, start, w.staged.size, health)
-	}
+	w.staged.size += int64(byteCount)
 	if err != nil {
 		err = w.staged.store.recordWriteFailure(err)
 	}
