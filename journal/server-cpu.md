@@ -114,7 +114,7 @@ computes the norm and the largest level. The figures are nanoseconds to validate
 | The branch only in contexts where it is predictable | 7.7 / 6.6 | 7.3 / 6.0 | 8.5 / 7.4 |
 | **No branch, and the bit position advances first** | 7.2 / 6.1 | 7.2 / 6.1 | 7.8 / 6.8 |
 
-So it gains 6 to 24%, and **costs 7 to 12% where nearly all levels are 1.** A similar variant validated updates of 0.4% density a third slower, because each stripe costs a call.
+So it gains 6 to 24%, and **costs 7 to 12% where nearly all levels are 1.** A similar variant validated updates of 0.4% density up to a third slower, because each stripe costs a call.
 
 | The reference on loopback, `--server-cores 4 --rounds 6`, alternately on a shared EPYC | CPU ms per update |
 | --- | --- |
@@ -123,6 +123,6 @@ So it gains 6 to 24%, and **costs 7 to 12% where nearly all levels are 1.** A si
 
 The fixes of 0.7.0 cost nothing measurable, and the gain is within the host's noise. **The goal of 0.066 is missed.** Two decodings alone take 0.033 s on a quiet core.
 
-- **Wrong guess, for the third time:** that fewer instructions suffice. Tables for the context gained 15% on the Xeon, whose other hyperthreads were busy, and nothing on the EPYC.
+- **Wrong guess, for the third time:** that fewer instructions suffice. The variant with tables for the context gained 15% on the Xeon, whose other hyperthreads were busy, and nothing at the reference on the EPYC.
 - Comparing signs without inlining, or unrolled, gained 5 and 14% of the screening and was dropped: the references' 8 MB stream from the L3 cache for each update.
 - 32-bit state tables saved two instructions and no time.
