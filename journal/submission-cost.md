@@ -30,7 +30,7 @@ A first step that exceeds its plan is now scaled before its divergence is measur
 **For the main job, by calculation:** 228 steps per member have 4.5% of routine work, about 3 measurements (1.0%) and 9 evaluations (1.8%), which is 6.8% of the thread's time.
 The same calculation gives 13.2% for the old code, and 400 trainers measured 13.5%. No step became faster.
 
-**Roofline.** One pass over the 1.6 MB vector takes 0.3 ms here after a step has evicted it, and a submission still makes ten, of which five hit the cache.
+**Roofline.** A submission without shrinkage still makes ten passes over the 1.6 MB vector, of 0.07 to 0.47 ms each after a step, and 2.5 ms in all.
 
 ## Learning
 
