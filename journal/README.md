@@ -32,6 +32,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [Short runs and repeated data](repeated-data.md)
 - [One recipe, and a clock for the simulator](simulator-clock.md)
 - [The simulator](simulator.md)
+- [A map with half the factors](smaller-map.md)
 - [Shrinking the dominant directions of a delta](singular-value-shrinkage.md)
 - [Paying for the larger map elsewhere in the step](step-cost.md)
 - [Step sizes from the change in predictions](step-size-control.md)
@@ -87,6 +88,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [The code against what it relies on](library-contracts.md)
 - [One member directory in several runs](member-experiments.md)
 - [Bounding the member directory](member-ledger.md)
+- [Rounds on the slowest link ended late](late-uploads.md)
 - [The member's side of scheduled rounds](member-schedule.md)
 - [Real agents on the slowest link](slowest-link.md)
 - [A trainer stalled after its agent's socket was deleted](missing-agent-socket.md)
