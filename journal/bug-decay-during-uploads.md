@@ -12,4 +12,6 @@
 | Decay all but the outbox | Not built. No checker can follow it, because the cluster has no unsaved update |
 | **Decay the whole stored vector, and subtract a saved update times that decay** | Chosen. It equals a delta after the receipt. An update that is not saved gets one decay too many |
 
+**Effect on learning.** The simulator's members decayed in this way before, so it cannot show one. With 40 real trainers, this fix and [two others](late-uploads.md) together lowered the test loss by 0.004 in one pair of runs, which is at the limit of the noise.
+
 The member's state has the new field `decayed_share`. The log's format is unchanged, because earlier changes without a delta have a decay of 0, which means none.

@@ -21,7 +21,19 @@ The update and then the preview take another T. The least delay is 9.5 s, plus t
 The first change alone shortened the median round from 5.28 to 5.18 s, but not the mean: with one spare, two silent members cost a round its timeout. That led to the second.
 A short run omits the long delays at its end, so its mean is too low.
 
-PAIR
+| Whole runs of 900 s, side by side, from round 13 | Without the two changes and the decay's fix | With them |
+| --- | --- | --- |
+| Versions | 149 | 163 |
+| Round, s: mean; median; longest | 5.83; 5.61; 8.6 | 5.38; 5.31; 6.5 |
+| Selected members that were silent or late, of 25 | 2.6 | 0.1 |
+| Uploads that were not saved | 9.2% | 4.9% |
+| Delay from a step to its preview, s: mean; longest | 11.5; 40 | 11.4; 28 |
+| Steps | 3,898 | 3,799 |
+| Test loss | 3.7967 | 3.7926 |
+
+This is one pair, on overloaded cores: a step of 3.88 s took 4.34 and 4.45 s, which explains the step counts. The difference of the loss is at the limit of the noise, and does not separate the three changes.
+**The mean delay did not fall.** The wrong guess was that an earlier upload shortens it: a delta then misses that update more often, and the update waits as long for the round's end.
+Only the rounds got shorter, by 8%, and with them the wait for a partition's turn, which this delay omits. A round after a change of the previews' grid has a download of 18 kB instead of 13, and lasts over 6 s.
 
 ## What stands in the way
 
