@@ -32,7 +32,7 @@ A short run omits the long delays at its end, so its mean is too low.
 | Test loss | 3.7967 | 3.7926 |
 
 This is one pair, on overloaded cores: a step of 3.88 s took 4.34 and 4.45 s, which explains the step counts. The difference of the loss is at the limit of the noise, and does not separate the three changes.
-**The mean delay did not fall.** The wrong guess was that an earlier upload shortens it: a delta then misses that update more often, and the update waits as long for the round's end.
+**The mean delay did not fall.** The wrong guess was that an earlier upload shortens it much: the update waits as long for the round's end as before, and its start can slow the preview. By the roofline the gain is 0.4 s; 0.1 s was measured.
 Only the rounds got shorter, by 8%, and with them the wait for a partition's turn, which this delay omits. A round after a change of the previews' grid has a download of 18 kB instead of 13, and lasts over 6 s.
 
 ## What stands in the way

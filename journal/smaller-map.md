@@ -21,7 +21,22 @@ Most of the preconditioner now arrives during round 1, while the links are idle.
 
 ## Through a real cluster
 
-RESULTS
+Each row is one run of the simulator with seed 1, for 1,226 s. Differences below 0.003 mean nothing.
+
+| Workload | Code | Products, s per member | Tokens | Validation loss | Test loss |
+| --- | --- | --- | --- | --- | --- |
+| `quick` | 0.6.0, two earlier runs | 69 | 2.04M | 3.7291; 3.7286 | 3.6760; 3.6746 |
+| `quick` | `c5573136`, with the new bounds, step and quorum | 68 | 2.05M | 3.7310 | 3.6790 |
+| `quick` | **That with the smaller map** | 40 | 2.10M | 3.7289 | 3.6690 |
+| `quick` | `4d176800`, which also has [cheaper submissions](submission-cost.md) | 41 | 2.13M | 3.7288 | 3.6682 |
+| `wide` | 0.6.0, an earlier run of 1,229 s | 42 | 1.04M | 2.9942 | 3.0286 |
+| `wide` | `0a319334`, with the smaller map | 41 | 1.04M | 2.9978 | 3.0303 |
+
+The map gives `quick` 2.6% more tokens and 3% more rounds. Its validation loss gains the 0.002 that this predicts. The test loss gains 0.010, for which one seed is no evidence.
+Before it, the unreleased code was 0.002 and 0.004 above 0.6.0 in one run, which is at the limit of the noise. No cause was searched for.
+
+The map of `wide` hardly changes, probably because the factor limit sets the threshold of a wide layer. **Its losses are 0.004 and 0.002 higher than 0.6.0's**, and still below DiLoCo's 3.0057 and 3.0361.
+No run separates the map from the other changes there. `scale`, `tokens` and `long` were not simulated.
 
 ## The rest of the start
 
