@@ -1,6 +1,7 @@
 # Where the time goes
 
 **Question for many machines.** How long do 400 real trainers with real agents need for tuned DiLoCo's loss on `scale`, does the simulator predict that time within 10%, and in which phases is it spent?
+For 0.7.0: what do its new rules for the vote, the bounds and the withdrawals cost that run, and what do its speed changes gain?
 400 members need 70 GB and an unloaded clock, which one shared machine of 32 cores does not offer. [Where a round goes](where-a-round-goes.md) has the servers' side with full-size adapters.
 
 ## Method
