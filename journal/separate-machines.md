@@ -53,3 +53,10 @@ The reports now appear because the cleanup's revocations name no command count, 
   A cache now keeps its heartbeats until it has the first chunk. That was fixed after the run, and its gain at this size is not measured.
 - **At 400M, all three unforced changes of the leader followed a keyframe** of 290 to 380 MB. Probably a late follower fetched it from the leader. Not tried: a longer delay before its proposal, and a limit on the members' share of a coordinator's link.
 - The first start failed on a build that had not been run locally, which cost four minutes of the cluster.
+
+## The default layout with pacing
+
+**Question.** With [pacing](../docs/replication.md#pacing), do three and five coordinators without stores carry 400 and 1,200 members with 40M parameters without an election, with at most 10% unsaved, and within twice
+the links' time? Does a power loss at peak traffic lose a saved update? The emulated network has no separate disks and kernels, and its 32 cores cannot generate 1,200 members.
+
+**Smallest cluster.** Nine servers of 8 cores and 1 Gbit/s in three regions 80 ms apart, and four generators 100 ms away with 0.5% loss.
