@@ -60,3 +60,26 @@ The reports now appear because the cleanup's revocations name no command count, 
 the links' time? Does a power loss at peak traffic lose a saved update? The emulated network has no separate disks and kernels, and its 32 cores cannot generate 1,200 members.
 
 **Smallest cluster.** Nine servers of 8 cores and 1 Gbit/s in three regions 80 ms apart, and four generators 100 ms away with 0.5% loss.
+
+**Answer.** Yes. Each column is one run of 10 to 14 rounds with `link_mbit = 1000`, disks and 60,000-byte packets; the other machines are aggregators. Three figures are when half; 90%; the last had finished, in seconds since the previous version.
+
+| Coordinators x members | 3 x 400 | 5 x 400 | 3 x 1,200 | 5 x 1,200 |
+| --- | --- | --- | --- | --- |
+| Commit | `3f2f18a3` | `3f2f18a3` | `8c2c9fbd` | `8c2c9fbd` |
+| **Between versions, s** | **6.3** | **6.7** | **13.3** | **15.1** |
+| The same with 0.6.0, on other such machines | 9.1 | | 37.4 | |
+| Limit: the slowest member, or the saved bytes over a link | 4.8 | 4.8 | 9.2 | 9.2 |
+| The download ends | 1.0; 1.7; 2.8 | 1.2; 1.6; 2.4 | 2.5; 2.7; 3.0 | 3.8; 4.1; 4.7 |
+| The upload ends | 3.1; 4.5; 5.2 | 2.9; 4.5; 5.3 | 7.1; 11.1; 12.8 | 6.4; 11.0; 12.9 |
+| The receipt arrives | 3.7; 4.9; 5.4 | 3.3; 4.8; 5.2 | 7.1; 11.0; 12.1 | 6.8; 11.4; 12.5 |
+| From the close to the version | 0.7 | 1.2 | 1.1 | 2.4 |
+| Unsaved, by generator; 0.6.0 had 40% and 64 to 69% | 5 to 7% | 5 to 8% | 4 to 6% | 4 to 5% |
+| Changes of the leader; 0.6.0 had 2 and 10 | 0 | 0 | 0 | 0 |
+
+The last uploads are last because they wait for their turns, not because of their links.
+
+**The worse runs.** On `3f2f18a3`, 3 x 1,200 took 13.7 s and the leader transferred its role once, because its measurement of its own link waited in the pacer. 5 x 1,200 took 18.1 s and left 9 to 13% unsaved.
+`8c2c9fbd` gives that measurement priority and reads slices from the nearest replica; the two were not measured apart here.
+
+**Power losses,** with 3 x 1,200 on `3f2f18a3`, whose links are saturated for most of a round. All nine servers lost their unsynced writes twice, and the leader's region once, for 15 s. Those rounds took 22, 20 and 28 s.
+All 8,640 saved updates were merged once, no report had a violation, and 10 to 15% of the bytes were unsaved. The leader changed once more, 9 s after the last restart.
