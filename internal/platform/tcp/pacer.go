@@ -3,6 +3,7 @@ package tcp
 import (
 	"context"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -56,6 +57,27 @@ type pacedConnection struct {
 	net.Conn
 	limiter     *rate.Limiter
 	hasPriority atomic.Bool
+
+	mutex sync.Mutex
+	// advanceBytes have been written without waiting, from a write whose turn is at turnTime on.
+	advanceBytes int
+	turnTime     time.Time
+}
+
+// reserveBytes returns how long a write waits. Small writes pass until they add up to a large one within one turn, so no
+// connection takes more of the link by splitting its bytes.
+func (c *pacedConnection) reserveBytes(count int) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	delay := c.limiter.ReserveN(now, count).DelayFrom(now)
+	if !now.Before(c.turnTime) {
+		c.advanceBytes, c.turnTime = 0, now.Add(delay)
+	}
+	if c.advanceBytes += count; c.advanceBytes < pacedWriteSize/2 {
+		return 0
+	}
+	return delay
 }
 
 // GrantPriority lets all writes of connection pass like small ones, until revoke is called. The Pacer may be under wrappers
@@ -74,7 +96,7 @@ func GrantPriority(connection net.Conn) (revoke func()) {
 func (c *pacedConnection) Write(content []byte) (total int, err error) {
 	for total < len(content) && err == nil {
 		count := min(len(content)-total, pacedWriteSize)
-		if delay := c.limiter.ReserveN(time.Now(), count).Delay(); count >= pacedWriteSize/2 && !c.hasPriority.Load() {
+		if delay := c.reserveBytes(count); !c.hasPriority.Load() {
 			time.Sleep(delay)
 		}
 		count, err = c.Conn.Write(content[total : total+count])

@@ -68,3 +68,17 @@ func TestWritesWithPriorityCountButDoNotWait(t *testing.T) {
 		require.InDelta(t, 2, time.Since(startTime).Seconds(), 0.05)
 	})
 }
+
+func TestManySmallWritesDelayOtherConnectionsLikeALargeOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := NewPacer(8)
+		splitting, _ := pacer.paceConnection(countingConnection{byteCount: new(atomic.Int64)}, nil)
+		other, _ := pacer.paceConnection(countingConnection{byteCount: new(atomic.Int64)}, nil)
+		for range 1000 {
+			_, _ = splitting.Write(make([]byte, 7000))
+		}
+		startTime := time.Now()
+		_, _ = other.Write(make([]byte, pacedWriteSize))
+		require.Less(t, time.Since(startTime), 50*time.Millisecond)
+	})
+}
