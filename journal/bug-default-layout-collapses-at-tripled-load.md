@@ -9,4 +9,4 @@
 **Fix.** [Pacing](pacing.md).
 
 **Tests.** `TestLargeWritesStayBelowTheLinkAndSmallOnesDoNotWait`, `TestUploadsStartNoFasterThanTheLinksCarryTheirCopies`, `TestRoundIsPlannedFromTheLinksOfTheStores`,
-`TestUpdateWithAFinalOutcomeIsNotUploaded` and `TestRetryAtAnotherStoreNeedsOnlyTheHeader`.
+`TestOnlyASavedUpdateGetsAReceiptWithoutItsBody` and `TestRetryAtAnotherStoreNeedsOnlyTheHeader`.

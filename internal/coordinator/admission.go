@@ -78,9 +78,9 @@ func (s *admissionService) admitUpload(ctx context.Context, call *apiCall, uploa
 	var outcome protocol.Outcome
 	if err = a.parseHeader(); err == nil && upload.Digest.IsZero() {
 		if answer.Terms, err = a.findTerms(ctx); err == nil && !answer.Terms.IsOpen && !upload.AnnouncedDigest.IsZero() {
-			// A refusal needs the update itself, so that the audit log has the same reason as without the digest.
+			// Only the log proves a digest. A stale receipt for an unproven one could name a merged update, and so accuse the cluster.
 			a.upload.Digest = upload.AnnouncedDigest
-			if final, err := a.checkAgainstState(ctx, a.newSave()); err == nil {
+			if final, err := a.checkAgainstState(ctx, a.newSave()); err == nil && final == protocol.OutcomeSaved {
 				outcome = final
 			}
 		}

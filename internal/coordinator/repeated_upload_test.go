@@ -32,7 +32,7 @@ func (c *bodyCounter) RoundTrip(request *http.Request) (*http.Response, error) {
 	return c.RoundTripper.RoundTrip(request)
 }
 
-func TestUpdateWithAFinalOutcomeIsNotUploaded(t *testing.T) {
+func TestOnlyASavedUpdateGetsAReceiptWithoutItsBody(t *testing.T) {
 	f := startRun(t, 2, func(settings *protocol.RunSettings) { settings.QuorumPercent, settings.Learning.Compression = 50, 1 })
 	var entries codec.Entries
 	random := rand.New(rand.NewPCG(1, 1))
@@ -58,8 +58,8 @@ func TestUpdateWithAFinalOutcomeIsNotUploaded(t *testing.T) {
 		result, err := member.SubmitTimedUpdate(f.getContext(), f.run, updates[index])
 		require.NoError(t, err)
 		require.Equal(t, expected, result.Receipt.Outcome)
-		require.Less(t, counter.byteCount.Load(), int64(len(payload)/2))
-		require.Zero(t, result.TransferTime)
+		require.Equal(t, expected == protocol.OutcomeSaved, counter.byteCount.Load() < int64(len(payload)/2))
+		require.Equal(t, expected == protocol.OutcomeSaved, result.TransferTime == 0)
 	}
 
 	// A different update of the saved member is still received, refused and logged.

@@ -178,12 +178,15 @@ func (r *reception) waitForTurn(directory placement.Directory, first placement.A
 	if err != nil {
 		return first, newIncompleteRefusal(0, err)
 	}
-	if !hasWaited {
-		return first, nil
+	admission := first
+	if hasWaited {
+		admission, err = r.askCoordinator(r.current)
+		r.queueTime = time.Since(startTime)
 	}
-	admission, err := r.askCoordinator(r.current)
-	if r.queueTime = time.Since(startTime); err != nil || admission.Receipt != nil {
+	if err != nil || admission.Receipt != nil {
 		r.intake.turns.returnTurn(duration)
+	} else if !admission.Terms.IsOpen { // A late update has no copies.
+		r.intake.turns.returnTurn(duration - duration/time.Duration(max(1, directory.ReplicaCount)))
 	}
 	return admission, err
 }

@@ -18,7 +18,7 @@ type Upload struct {
 	HasHeartbeats bool              `json:"has_heartbeats,omitzero"`
 	Size          int64             `json:"size"`
 	Header        []byte            `json:"header"`
-	// AnnouncedDigest is protocol.HeaderUpdateDigest. It can only select an outcome that is final already.
+	// AnnouncedDigest is protocol.HeaderUpdateDigest. It can only select the receipt of a saved update.
 	AnnouncedDigest digest.Digest `json:"announced_digest,omitzero"`
 
 	// The second step receives and validates the payload. Digest is set if it matches the header, and Refusal if it is invalid.

@@ -16,7 +16,7 @@ const (
 	// HeaderUploadOffset is, in a heartbeat, the number of bytes received. In a request it is the offset at which the body starts.
 	HeaderUploadOffset = "Sparsemerge-Upload-Offset"
 	// HeaderUpdateDigest is the SHA-256 of the update in a request. Its client may stop after the update's header, until a
-	// heartbeat lacks HeaderUploadHold. A server that has the update, or its outcome, answers without the rest.
+	// heartbeat lacks HeaderUploadHold. A server that has the update, or has saved it, answers without the rest.
 	HeaderUpdateDigest = "Sparsemerge-Update-Digest"
 	HeaderUploadHold   = "Sparsemerge-Upload-Hold"
 )
