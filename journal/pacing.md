@@ -26,7 +26,7 @@ Considered and not built:
 **The default.** 1000 is far too low for some machines. It therefore paces only coordinators, whose consensus needs it, and not on loopback. Layouts with stores keep their speed until `link_mbit` is set.
 The older protections against [overload](overload.md) stay, because a link can be slower than its setting.
 
-**An announced digest** can only select an outcome that the log already has. Any refusal waits for the body, so the audit log keeps its reasons. A late update that is invalid is now answered as stale, without being received.
+**An announced digest** can only select the receipt of a saved update, whose digest the log has. Any other answer waits for the body.
 A store reuses a file only if it starts with the header that the member has signed.
 
 ## Full size
@@ -39,7 +39,14 @@ A store reuses a file only if it starts with the header that the member has sign
 | After | 6.1, 6.1, 6.1 | 5, 6, 9% | 0 | 1.4% |
 | 333 Mbit/s, before | 39, 28, 32; only two versions in 115 s | | 3, 5, 5 | |
 | After | 14.8, 14.6, 14.7 | 5, 5, 5% | 0 | 1.4% |
-FIVE
+
+| Five coordinators, 1 Gbit/s | Median round, s | Unsaved | Leader changes |
+| --- | --- | --- | --- |
+| Before | eight rounds did not end in 100 s | | 1, 2, 1 |
+| After | 6.7, 6.7, 6.7 | 6, 8, 7% | 0 |
+
+Five coordinators miss twice the links' time by 0.3 s. With three times the load they took 16.3 s and left 11% unsaved at half the size, and 16.1 s and 5% at a fifth (one run each).
+
 | Seconds since the previous version: half; 90%; last | 1 Gbit/s | 333 Mbit/s |
 | --- | --- | --- |
 | The download ends | 1.2; 1.8; 2.9 | 3.7; 4.0; 4.9 |
@@ -72,7 +79,10 @@ Overlapping two rounds' uploads would remove that, but changes the protocol.
 | Coordinators serve a third of the downloads | 18.4 | 10% | 0 | 1.00 |
 
 The first three changes need each other. The plan matters only at the higher load.
-SLICES
+**A wrong guess** was that aggregators should read equal shares from all coordinators, which the first row includes. It gained nothing, probably because hedged reads already leave a full link, and was removed.
+
+**The leader's samples** first waited in its own pacer, so a busy leader seemed to have a slow link. With 200 x 16M at 100 Mbit/s, three runs of 12 rounds had 0, 1 and 1 changes of the leader; with priority for the samples, none.
+
 With three times the load, each cache is slower than `slowest_link_mbit`, so about 200 downloads a round move to another cache once. They resume at their offsets.
 
 ## With stores
@@ -83,4 +93,21 @@ With three times the load, each cache is slower than `slowest_link_mbit`, so abo
 | Unsaved | 27, 35, 27% | 10, 7, 8% |
 | Dropped packets | 19 to 20% | 4% |
 | Share of time training | 0.46 to 0.56 | 1.00 |
-STORES
+
+With `--stores 1` at full size and 1 Gbit/s, alternating runs had rounds of 5.1, 5.4 and 4.8 s before, and 5.0, 4.7 and 4.8 s after, with 5 to 6% unsaved in all.
+
+## Two faults of the first version
+
+An independent model that tested the servers found both.
+
+- **Small writes never waited,** so one member's pipelined small responses put the pacer into unbounded debt, and no version came for 39 s. They now wait once they add up to a large one.
+- **An announced digest also selected a stale receipt.** A member could name a merged update, and `verify` then blamed an honest cluster. A late update is now received in full, in a turn without the time for copies.
+
+**All figures above precede both fixes.** The second costs time after round 1, in which all members upload. One run each at a fifth of the size, on three or four cores:
+
+| | Rounds from 2 on, s | Unsaved | Leader changes |
+| --- | --- | --- | --- |
+| Three coordinators | 9.6, 7.9, 6.8, 6.2, 7.3, 5.9, 6.0 | 5% | 0 |
+| Five, three times the load | 30, 24, 18 | 4% | 0 |
+
+Simulated members complete a late upload; agents end it with the round's publication.

@@ -207,6 +207,8 @@ type UploadResult struct {
 	// TransferTime is the duration of the last attempt, without the time for which the replica kept it waiting.
 	// It is 0 if the replica has answered without the update.
 	TransferTime time.Duration
+	// QueueTime is set only for a canceled upload. It is how long its last attempt has waited for its turn.
+	QueueTime time.Duration
 }
 
 // SubmitTimedUpdate is SubmitUpdate with a measurement of the link. An upload whose server the client leaves continues beside
@@ -215,6 +217,7 @@ func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, upda
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var firstResult atomic.Pointer[UploadResult]
+	var queueTime atomic.Int64
 	upload := func(address string, stallTimeout time.Duration, isStore bool) error {
 		departure, failure := c.departures.WatchServer(address), make(chan error, 1)
 		go func() {
@@ -222,6 +225,7 @@ func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, upda
 			if err == nil && firstResult.CompareAndSwap(nil, &result) {
 				defer cancel()
 			}
+			queueTime.Store(int64(result.QueueTime))
 			failure <- err
 		}()
 		select {
@@ -245,7 +249,7 @@ func (c *Client) SubmitTimedUpdate(ctx context.Context, run protocol.RunID, upda
 	if result := firstResult.Load(); result != nil {
 		return *result, nil
 	}
-	return UploadResult{}, err
+	return UploadResult{QueueTime: time.Duration(queueTime.Load())}, err
 }
 
 // uploadUpdate is one attempt of SubmitTimedUpdate.
@@ -279,6 +283,7 @@ func (c *Client) uploadUpdate(ctx context.Context, address string, stallTimeout 
 		c.recordTransfer(path, transfer{message.contentSize, max(0, result.TransferTime-roundTripAllowance)})
 	} else if ctx.Err() != nil { // An upload that outlasts its round is canceled.
 		c.recordTransfer(path, transfer{message.contentSize, getSendingTime()})
+		result.QueueTime = max(0, time.Since(startTime)-getSendingTime())
 	}
 	return result, err
 }

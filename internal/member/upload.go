@@ -97,7 +97,7 @@ func (u *uploader) uploadOutbox(ctx context.Context, view *timedView) error {
 		if errors.Is(context.Cause(uploadContext), errSendingBlocked) {
 			u.updateTimer.Reset(blockedRetryInterval)
 		} else if view.Round != nil {
-			u.planner.RecordInterruptedUpload(view.View, time.Since(startTime))
+			u.planner.RecordInterruptedUpload(view.View, time.Since(startTime)-result.QueueTime)
 		}
 		return ctx.Err()
 	}
