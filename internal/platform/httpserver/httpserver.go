@@ -61,7 +61,12 @@ func serveListener(ctx context.Context, socket net.Listener, descriptorLimit int
 			inner.isInHandshake.Store(false)
 			inner.setIdle(false)
 			credentials.TrackConnection(secured) // The handler refuses a client that is revoked already.
-			if peer := credentials.IdentifyPeer(new(secured.ConnectionState())); isUntrustedAggregator(peer) && !inner.setActive(peer.Name) {
+			tlsState := new(secured.ConnectionState())
+			peer := credentials.IdentifyPeer(tlsState)
+			if !identity.IsAnonymous(tlsState) { // An anonymous client gets one small response.
+				tcp.IdentifyClient(secured, peer.MemberKey)
+			}
+			if isUntrustedAggregator(peer) && !inner.setActive(peer.Name) {
 				_ = inner.Close()
 			}
 		case http.StateIdle:

@@ -89,7 +89,7 @@ type connection struct {
 	activeName string
 }
 
-// NetConn serves tcp.GrantPriority.
+// NetConn serves tcp.GrantPriority and tcp.IdentifyClient.
 func (c *connection) NetConn() net.Conn { return c.Conn }
 
 // admitHandshake is the tls.Config.GetConfigForClient of a listener's connections. It precedes the expensive steps.

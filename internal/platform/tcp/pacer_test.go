@@ -82,3 +82,43 @@ func TestManySmallWritesDelayOtherConnectionsLikeALargeOne(t *testing.T) {
 		require.Less(t, time.Since(startTime), 50*time.Millisecond)
 	})
 }
+
+type countingListener struct {
+	net.Listener
+	byteCount *atomic.Int64
+}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	return countingConnection{byteCount: l.byteCount}, nil
+}
+
+func TestNewConnectionsOfOneMemberDelayOthersOnlyBriefly(t *testing.T) {
+	for _, responseSize := range []int{0, 4000, pacedWriteSize} {
+		synctest.Test(t, func(t *testing.T) {
+			pacer := NewPacer(8)
+			listener := pacer.PaceListener(countingListener{byteCount: new(atomic.Int64)})
+			measureWrite := func(connection net.Conn, size int) time.Duration {
+				startTime := time.Now()
+				_, _ = connection.Write(make([]byte, size))
+				return time.Since(startTime)
+			}
+			var writers sync.WaitGroup
+			defer writers.Wait()
+			for range 2000 { // The handshakes alone exceed the link, and the member awaits no response.
+				writers.Go(func() {
+					connection, _ := listener.Accept()
+					measureWrite(connection, 2000)
+					IdentifyClient(connection, []byte("member"))
+					measureWrite(connection, responseSize)
+				})
+				time.Sleep(time.Millisecond)
+			}
+			server, _ := listener.Accept()
+			require.Zero(t, measureWrite(server, 2000), "handshake")
+			IdentifyClient(server, nil)
+			require.Zero(t, measureWrite(server, 200), "heartbeat")
+			require.Less(t, measureWrite(server, pacedWriteSize), 200*time.Millisecond, "response size %d", responseSize)
+			require.Greater(t, measureWrite(server, 900_000), 900*time.Millisecond)
+		})
+	}
+}
