@@ -83,6 +83,8 @@ func (s *admissionService) admitUpload(ctx context.Context, call *apiCall, uploa
 			if final, err := a.checkAgainstState(ctx, a.newSave()); err == nil && final == protocol.OutcomeSaved {
 				outcome = final
 			}
+		} else if err == nil {
+			answer.PendingStores = a.findPendingStores()
 		}
 	} else if err == nil {
 		outcome, err = a.decideUpdate(ctx)
@@ -157,6 +159,20 @@ func (a *admission) readTerms(ctx context.Context) (terms placement.Terms, err e
 	manifest, _, err := a.service.versions.GetManifest(ctx, a.run, a.header.Round)
 	terms.Plan = manifest.Plan
 	return terms, err
+}
+
+// findPendingStores returns the stores of the announced update if that is the member's pending one in the header's round.
+// The third step then has no confirmations, so it can await the decision but cannot save anything.
+func (a *admission) findPendingStores() (stores []string) {
+	_ = a.service.machine.readRun(a.run, func(run *round.Run) error { // A run that is gone has no pending update.
+		if run.Round != nil && run.Round.Descriptor.Round == a.header.Round {
+			if pending := run.Round.Pending[a.call.member].Update; pending.Digest == a.upload.AnnouncedDigest {
+				stores = slices.Clone(pending.Stores)
+			}
+		}
+		return nil
+	})
+	return stores
 }
 
 func (a *admission) newSave() *round.Save {

@@ -4,11 +4,15 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/codec"
 	"sparsemerge/internal/format/protocol"
 )
@@ -32,15 +36,22 @@ func (c *bodyCounter) RoundTrip(request *http.Request) (*http.Response, error) {
 	return c.RoundTripper.RoundTrip(request)
 }
 
-func TestOnlyASavedUpdateGetsAReceiptWithoutItsBody(t *testing.T) {
-	f := startRun(t, 2, func(settings *protocol.RunSettings) { settings.QuorumPercent, settings.Learning.Compression = 50, 1 })
+// encodeDensePayload returns a payload that is so large that a client announces its digest.
+func (f *fixture) encodeDensePayload() []byte {
 	var entries codec.Entries
 	random := rand.New(rand.NewPCG(1, 1))
 	for index := range uint32(parameterCount - 1) {
 		entries.Indices, entries.Levels = append(entries.Indices, index), append(entries.Levels, (1+random.Int32N(4))*(1-2*random.Int32N(2)))
 	}
 	payload, err := codec.EncodeUpdate(f.partitioning, entries)
-	require.NoError(t, err)
+	require.NoError(f, err)
+	return payload
+}
+
+func TestOnlyASavedUpdateGetsAReceiptWithoutItsBody(t *testing.T) {
+	f := startRun(t, 2, func(settings *protocol.RunSettings) { settings.QuorumPercent, settings.Learning.Compression = 50, 1 })
+	payload := f.encodeDensePayload()
+	var err error
 	var updates [2][]byte
 	for index, member := range f.members {
 		updates[index], err = protocol.SignUpdate(member.key, f.createHeader(member, 1), payload)
@@ -69,4 +80,46 @@ func TestOnlyASavedUpdateGetsAReceiptWithoutItsBody(t *testing.T) {
 	_, _, err = f.members[0].SubmitUpdate(f.getContext(), f.run, other)
 	require.Equal(t, protocol.CodeReplay, protocol.GetCode(err), "%v", err)
 	require.Len(t, f.listAudit(protocol.EventRefused), 1)
+}
+
+// getValidationCount returns the number of uploads that the first coordinator has validated.
+func (f *fixture) getValidationCount() string {
+	request, err := http.NewRequestWithContext(f.getContext(), http.MethodGet, "https://"+f.cluster.Coordinators[0].Address+"/metrics", nil)
+	require.NoError(f, err)
+	response, err := client.NewHTTPClient(f.cluster.Operator.Credentials.GetClientTLS(), client.TransportOptions{}).Do(request)
+	require.NoError(f, err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(f, err)
+	match := regexp.MustCompile(`_count\{phase="validation"\} (\d+)`).FindSubmatch(metrics)
+	require.NotNil(f, match)
+	return string(match[1])
+}
+
+func TestARepeatedPendingUpdateAwaitsItsDecisionWithoutValidation(t *testing.T) {
+	f := startRun(t, 3, func(settings *protocol.RunSettings) {
+		settings.MinimumMembers, settings.MinimumUpdates, settings.Learning.Compression = 3, 3, 1
+	})
+	var updates [3][]byte
+	for index, member := range f.members {
+		f.startPolling(member, protocol.ReadinessReady)
+		var err error
+		updates[index], err = protocol.SignUpdate(member.key, f.createHeader(member, 1), f.encodeDensePayload())
+		require.NoError(t, err)
+	}
+	for index, member := range f.members[:2] {
+		require.Contains(t, f.sendPlainRequest("2", member, protocol.RouteSubmitUpdate, updates[index]).Message, "pending")
+	}
+	outcomes, ctx := make(chan protocol.Outcome, 1), f.getContext()
+	go func() {
+		receipt, _, err := f.members[0].SelectReplica(f.cluster.Coordinators[0].Address, 1).SubmitUpdate(ctx, f.run, updates[0])
+		assert.NoError(t, err)
+		outcomes <- receipt.Outcome
+	}()
+	time.Sleep(2 * time.Second) // The repetition spans several heartbeats.
+	assert.Empty(t, outcomes)
+	assert.Equal(t, "2", f.getValidationCount())
+	f.submitUpdate(f.members[2].Client, updates[2], protocol.OutcomeSaved)
+	require.Equal(t, protocol.OutcomeSaved, <-outcomes)
+	require.Empty(t, f.listAudit(protocol.EventRefused))
 }

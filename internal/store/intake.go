@@ -113,6 +113,11 @@ func (r *reception) runSteps(ctx context.Context) (placement.Admission, error) {
 	if err != nil || admission.Receipt != nil {
 		return admission, err
 	}
+	if len(admission.PendingStores) > 0 {
+		r.slot.markComplete()
+		r.upload.Digest, r.upload.Stores = r.upload.AnnouncedDigest, admission.PendingStores
+		return r.askCoordinator(ctx)
+	}
 	if r.header, err = protocol.ParseUpdateHeader(r.upload.Header); err != nil {
 		return admission, err
 	}

@@ -18,7 +18,7 @@ type Upload struct {
 	HasHeartbeats bool              `json:"has_heartbeats,omitzero"`
 	Size          int64             `json:"size"`
 	Header        []byte            `json:"header"`
-	// AnnouncedDigest is protocol.HeaderUpdateDigest. It can only select the receipt of a saved update.
+	// AnnouncedDigest is protocol.HeaderUpdateDigest. It can only select an update that the log has as saved or pending.
 	AnnouncedDigest digest.Digest `json:"announced_digest,omitzero"`
 
 	// The second step receives and validates the payload. Digest is set if it matches the header, and Refusal if it is invalid.
@@ -38,6 +38,8 @@ type Admission struct {
 	Refusal *protocol.Refusal                  `json:"refusal,omitempty"`
 	// Terms answers the first step.
 	Terms Terms `json:"terms,omitzero"`
+	// PendingStores answers the first step if the announced update is pending. They have it, so the store skips to the third step.
+	PendingStores []string `json:"pending_stores,omitempty"`
 }
 
 // Terms are what a store needs to validate a payload.
