@@ -145,3 +145,15 @@ func TestWarningNamesTheAggregatorWhoseCertificateExpires(t *testing.T) {
 	require.Len(t, warnings, 1)
 	require.Contains(t, warnings[0].Message, "the certificate of aggregator store:7401")
 }
+
+func TestWarningNamesTheStoreWhoseLinkLimitsAllUploads(t *testing.T) {
+	for linkMbit, expectedCount := range map[float64]int{0: 0, 0.5: 1, 9: 1, 10: 0, 1000: 0} {
+		stores := []protocol.StoreStatus{{Name: "aggregator-1", IntakeLinkMbit: linkMbit}, {IntakeLinkMbit: 20}, {IntakeLinkMbit: 20}, {}, {}, {}}
+		warnings := NewReport(Observation{HasQuorum: true, Status: protocol.Status{Stores: stores}}).Warnings
+		require.Len(t, warnings, expectedCount, linkMbit)
+		for _, warning := range warnings {
+			require.Equal(t, "store_link_low", warning.Code)
+			require.Contains(t, warning.Message, "aggregator-1 has link_mbit")
+		}
+	}
+}

@@ -33,9 +33,27 @@ func (r *Report) checkStoreLinks() {
 	}
 }
 
+// checkLinkSettings names each store whose link_mbit is below half of the median of the paced stores that take uploads.
+func (r *Report) checkLinkSettings() {
+	var speeds []float64
+	for _, store := range r.Stores {
+		if store.IntakeLinkMbit > 0 {
+			speeds = append(speeds, store.IntakeLinkMbit)
+		}
+	}
+	slices.Sort(speeds)
+	for _, store := range r.Stores {
+		if store.IntakeLinkMbit > 0 && store.IntakeLinkMbit < speeds[len(speeds)/2]/2 {
+			r.addWarning("store_link_low", SeverityWarning, "%s has link_mbit = %g, and the stores' median is %g; the lowest value limits all uploads. "+
+				"Correct it and restart that server, or give the server a faster link", store.Name, store.IntakeLinkMbit, speeds[len(speeds)/2])
+		}
+	}
+}
+
 // checkStores omits the problem of a store whose process already has a warning.
 func (r *Report) checkStores() {
 	r.checkStoreLinks()
+	r.checkLinkSettings()
 	for _, store := range r.Stores {
 		hasWarning := slices.ContainsFunc(r.Replicas, func(replica protocol.ReplicaStatus) bool {
 			return replica.Address == store.Address && (replica.Error != "" || replica.DiskError != "" || replica.Recovering || len(replica.UnreachableFrom) > 0)

@@ -17,7 +17,7 @@ func (s *Supervisor) ListStatus(ctx context.Context) []protocol.StoreStatus {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	directory := s.GetDirectory()
-	list := make([]protocol.StoreStatus, len(directory.Stores))
+	list, intakeLinks := make([]protocol.StoreStatus, len(directory.Stores)), directory.GetIntakeLinks()
 	var group sync.WaitGroup
 	for index, listed := range directory.Stores {
 		group.Go(func() {
@@ -25,6 +25,7 @@ func (s *Supervisor) ListStatus(ctx context.Context) []protocol.StoreStatus {
 			status := protocol.StoreStatus{
 				Name: listed.Name, Address: listed.Address, Replica: listed.Replica, IsLeaving: listed.IsLeaving, IsDrained: listed.IsDrained,
 				IsAbandoned: listed.IsAbandoned, StoreUsage: response.StoreUsage, IsUnreachable: err != nil, UnreachablePeers: response.UnreachablePeers,
+				IntakeLinkMbit: intakeLinks[listed.Name],
 			}
 			switch {
 			case err != nil:

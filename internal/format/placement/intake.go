@@ -1,5 +1,7 @@
 package placement
 
+import "slices"
+
 const (
 	bytesPerMegabit = 125_000
 	// intakeShare of a link carries payloads. The rest is for packet headers, the log and small requests.
@@ -24,4 +26,20 @@ func (d Directory) GetIntake() (storeRate, clusterRate float64) {
 		}
 	}
 	return storeRate, storeRate * float64(fewestStoreCount*len(targets))
+}
+
+// GetIntakeLinks returns, by name, the LinkMbit of the stores that take payloads. It includes slow stores, because a low
+// LinkMbit makes a store slow for a while, after which it limits the intake again.
+func (d Directory) GetIntakeLinks() map[string]float64 {
+	d.Stores = slices.Clone(d.Stores)
+	for index := range d.Stores {
+		d.Stores[index].IsSlow = false
+	}
+	links := map[string]float64{}
+	for _, stores := range d.ListTargets() {
+		for _, store := range stores {
+			links[store.Name] = store.LinkMbit
+		}
+	}
+	return links
 }
