@@ -26,7 +26,7 @@ Considered and not built:
 **The default.** 1000 is far too low for some machines. It therefore paces only coordinators, whose consensus needs it, and not on loopback. Layouts with stores keep their speed until `link_mbit` is set.
 The older protections against [overload](overload.md) stay, because a link can be slower than its setting.
 
-**An announced digest** can only select the receipt of a saved update, whose digest the log has. Any other answer waits for the body.
+**An announced digest** can only select a saved or [pending](bug-pending-update-replayed-without-body.md) update, whose digest the log has. Any other answer waits for the body.
 A store reuses a file only if it starts with the header that the member has signed.
 
 ## Full size
@@ -100,7 +100,7 @@ With `--stores 1` at full size and 1 Gbit/s, alternating runs had rounds of 5.1,
 
 An independent model that tested the servers found both.
 
-- **Small writes never waited,** so one member's pipelined small responses put the pacer into unbounded debt, and no version came for 39 s. They now wait once they add up to a large one.
+- **Small writes never waited,** so one member's pipelined small responses put the pacer into unbounded debt, and no version came for 39 s. They now wait once they add up to a large one, also across a member's [connections](bug-new-connections-bypass-pacer.md).
 - **An announced digest also selected a stale receipt.** A member could name a merged update, and `verify` then blamed an honest cluster. A late update is now received in full, in a turn without the time for copies.
 
 **All figures above precede both fixes.** The second costs time after round 1, in which all members upload. One run each at a fifth of the size, on three or four cores:
