@@ -83,3 +83,6 @@ The last uploads are last because they wait for their turns, not because of thei
 
 **Power losses,** with 3 x 1,200 on `3f2f18a3`, whose links are saturated for most of a round. All nine servers lost their unsynced writes twice, and the leader's region once, for 15 s. Those rounds took 22, 20 and 28 s.
 All 8,640 saved updates were merged once, no report had a violation, and 10 to 15% of the bytes were unsaved. The leader changed once more, 9 s after the last restart.
+
+**Second question.** Do those figures hold now that [late updates are received in full](pacing.md#two-faults-of-the-first-version)? Does pacing slow 400 x 400M or 4,000 x 40M, and what does the faster publication gain them?
+Those two need the 30 servers and eight generators of [the earlier runs](where-a-round-goes.md).
