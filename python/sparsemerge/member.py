@@ -4,7 +4,7 @@ import contextlib
 import dataclasses
 import json
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
@@ -137,7 +137,7 @@ class Member:
         run: Run | None = None,
         monitor: ContractMonitor | None = None,
         rewinds_data: bool = False,
-    ) -> Iterator[Round]:
+    ) -> Generator[Round, None, None]:
         """Yields each round with its start point in `model`, and submits the change when the loop body ends.
 
         Between the steps of a pipelined round, the weights move to each new version and keep their change so far.

@@ -249,6 +249,27 @@ def interrupt(*arguments):
     assert consortium.read_log("firm").count("live model count: 0") == 2
 
 
+def test_withdrawal_closes_rounds_that_are_still_referenced(
+    consortium, adapter_directory, contracts_directory, tmp_path
+):
+    data_directory = shutil.copytree(contracts_directory, tmp_path / "data")
+    consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=10_000, local_steps=0, training_seconds=1)
+    # From Python 3.12 on, a stored traceback keeps such a reference.
+    interrupt = """
+generators = []
+def interrupt(*arguments, **keywords):
+    print(f"open generator count: {sum(item.gi_frame is not None for item in generators)}", flush=True)
+    generators.append(original(*arguments, **keywords))
+    return generators[-1]
+"""
+    trainer = start_patched_trainer(consortium, data_directory, "member", "Member.iterate_rounds", interrupt)
+    wait_for_trainer(trainer, lambda: consortium.get_run()["version"] >= 2)
+    min(data_directory.rglob("*.txt")).unlink()
+    wait_for_trainer(trainer, lambda: consortium.read_log("firm").count("open generator count") == 2)
+    assert consortium.read_log("firm").count("open generator count: 0") == 2
+
+
 def test_withdrawal_after_a_delta_does_not_stall_the_round(consortium, adapter_directory, contracts_directory):
     consortium.enroll_member("firm")
     consortium.create_run(adapter_directory, rounds=10, deadline_seconds=3600)

@@ -369,12 +369,12 @@ func TestReferenceOfTheResultStaysAfterAVoterHasAskedForIt(t *testing.T) {
 	}
 	e.publishVersion(false)
 	e.stopRun()
-	e.reportLoss(1, 3, 2.823, 3)
+	e.reportLoss(1, 3, 2.803, 3)
 	e.recordSelection()
 	candidate, isMissing := e.run.FindCandidate(1)
 	require.True(t, isMissing)
 	require.EqualValues(t, 1, candidate)
-	e.reportLoss(1, candidate, 2.822, 3) // The exact version is worse than the next preview.
+	e.reportLoss(1, candidate, 2.802, 3) // The exact version is slightly worse than the next preview.
 	e.recordSelection()
 	e.requireResult(3, false)
 }

@@ -215,7 +215,7 @@ def _train_in_runs(arguments: argparse.Namespace, barrier: SendBarrier) -> None:
             run_id, trainer_cache = run.run_id, TrainerCache()
             try:
                 while not train_until_withdrawal(member, run, trainer_cache):
-                    gc.collect()  # It closes the rounds, which hold the model.
+                    gc.collect()  # The closed rounds have reference cycles, and copies of the adapter.
                     member.announce_preparation()
                     processes.run_on_main(lambda: monitors[0].end_scan())
             except BudgetExhaustedError:  # The member expects this run's result even without a step.

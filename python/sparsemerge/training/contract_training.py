@@ -18,7 +18,7 @@ from torch.utils.tensorboard import SummaryWriter
 
 from sparsemerge.agent.client import Run
 from sparsemerge.documents.corpus import Corpus
-from sparsemerge.errors import RunReplacedBeforeTrainingError, SparsemergeError
+from sparsemerge.errors import ContractWithdrawnError, RunReplacedBeforeTrainingError, SparsemergeError
 from sparsemerge.member import Member
 from sparsemerge.privacy.requirement import is_privacy_required
 from sparsemerge.training import coordinate_map
@@ -113,33 +113,37 @@ def train_on_corpus(
             monitor=monitor,
             rewinds_data=True,
         )
-        for round_index, current_round in enumerate(rounds):
-            if not round_index:
-                run_on_main(record_training)
-            token_count, losses = 0, []
-            for _ in current_round.iterate_steps():
-                if privacy:
-                    losses.append(privacy.run_step(current_round.learning_rate))
-                    token_count = privacy.token_count * count_processes()
-                    continue
-                batch = list(itertools.islice(examples, batch_size * accumulation_steps))
-                losses.append(trainer.run_step(batch, current_round.learning_rate))
-                token_count += sum(len(example.input_ids) - 1 for example in batch) * count_processes()
-            if current_round.sequence:
-                status = {"run_id": run.run_id, "accepted_sequence": current_round.sequence - 1}
-                run_on_main(functools.partial(checkpoint.record_round, status))
-            passage_count = encoder.passage_count - record.passage_count
-            current_round.epoch_count = record.add_passages(passage_count, epoch_length / count_processes())
-            record.step_count += current_round.step_count
-            record.training_seconds += current_round.training_seconds
-            record.write_file(member.run_directory)
-            curves.add_round(
-                current_round.number,
-                loss=torch.stack(losses).nanmean().item(),
-                learning_rate=current_round.learning_rate,
-                steps=current_round.step_count,
-                tokens_per_second=token_count / current_round.training_seconds,
-            )
+        try:
+            for round_index, current_round in enumerate(rounds):
+                if not round_index:
+                    run_on_main(record_training)
+                token_count, losses = 0, []
+                for _ in current_round.iterate_steps():
+                    if privacy:
+                        losses.append(privacy.run_step(current_round.learning_rate))
+                        token_count = privacy.token_count * count_processes()
+                        continue
+                    batch = list(itertools.islice(examples, batch_size * accumulation_steps))
+                    losses.append(trainer.run_step(batch, current_round.learning_rate))
+                    token_count += sum(len(example.input_ids) - 1 for example in batch) * count_processes()
+                if current_round.sequence:
+                    status = {"run_id": run.run_id, "accepted_sequence": current_round.sequence - 1}
+                    run_on_main(functools.partial(checkpoint.record_round, status))
+                passage_count = encoder.passage_count - record.passage_count
+                current_round.epoch_count = record.add_passages(passage_count, epoch_length / count_processes())
+                record.step_count += current_round.step_count
+                record.training_seconds += current_round.training_seconds
+                record.write_file(member.run_directory)
+                curves.add_round(
+                    current_round.number,
+                    loss=torch.stack(losses).nanmean().item(),
+                    learning_rate=current_round.learning_rate,
+                    steps=current_round.step_count,
+                    tokens_per_second=token_count / current_round.training_seconds,
+                )
+        except ContractWithdrawnError:
+            rounds.close()  # The hooks of the cached model keep the generator reachable, so no collection closes it.
+            raise
     run_on_main(lambda: _save_adapter(trainer.model, settings, record, member))
 
 
