@@ -54,12 +54,14 @@ A member without a preview gets the compressed checkpoint. Periodic checkpoints 
 
 ## The nominee
 
-The last version is now nominated as any other is: by most voters' comparison with their score of the best version, which is usually that of its preview. It has the result's tolerance, and still needs exact scores against the start.
+The last version is now nominated as any other is: by most voters' comparison with their score of the best version, which is usually that of its preview. It has no tolerance, and still needs exact scores against the start.
 A preview cannot reject it. Every voter is still asked for the best version, and the decision cancels that download, so a vote that needs exact scores loses no time.
 
-**Cost.** If the best version's preview is worse than that version, a last version between the two wins. The one measured pair differed by 0.16% of the loss, in the preview's favor.
+**Cost.** If the best version's preview is worse than that version, a last version between the two wins. That holds for every nomination, but the exact vote had excluded it for the last version. Early nominees' previews err by up to 4 tolerances.
 
-The logged losses of the 400 trainers give the nominee 320, and 392 voters that accept version 336 against its preview, where 201 suffice. Downloading the nominee first and then the deltas would have taken 16 times 9.5 s more.
+**Wrong guess.** The first version also gave that comparison the result's tolerance, and [delivered a worse version](bug-preview-admits-worse-last-version.md). The measurements above had that rule.
+
+The logged losses of the 400 trainers give the nominee 320, and 295 voters that find version 336 no worse than its preview, where 201 suffice; with the tolerance they were 392. Downloading the nominee first and then the deltas would have taken 16 times 9.5 s more.
 
 **What remains.** Only 215 to 238 of those members evaluated an odd multiple of 32. If such a version is the last nominee, 85% of them must accept, or the others download it. Version 96 stayed the nominee until 192,
 and 19 members downloaded it beside their previews from round 160 on. The evaluation of the start costs nothing at the end: 399 members already had that score.

@@ -1,6 +1,7 @@
 package policy_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 // reportScores sends evaluation for each of members, and lets the leader select after each.
@@ -71,8 +73,8 @@ func TestVotersThatSkippedTheBestVersionNeitherNominateNorAcceptAnother(t *testi
 	e.requireResult(1, false)
 }
 
-func TestLastVersionNeedsNoExactNomineeUnlessItIsClearlyWorseThanItsPreview(t *testing.T) {
-	for lastLoss, isDecided := range map[float64]bool{1.9: true, 2.01: true, 2.02: false} {
+func TestLastVersionNeedsTheExactNomineeIfItIsWorseThanItsPreview(t *testing.T) {
+	for lastLoss, isDecided := range map[float64]bool{1.9: true, 2: true, 2.001: false, 2.02: false} {
 		e := nominateFirstVersion(t)
 		e.publishVersion(false)
 		e.stopRun()
@@ -85,6 +87,19 @@ func TestLastVersionNeedsNoExactNomineeUnlessItIsClearlyWorseThanItsPreview(t *t
 		}
 		e.requireResult(2, false)
 	}
+}
+
+func TestExactBestVersionBeatsALastVersionThatBeatsOnlyItsPreview(t *testing.T) {
+	e := nominateFirstVersion(t)
+	e.publishVersion(false)
+	e.stopRun()
+	e.reportScores(protocol.Evaluation{Version: 2, Loss: 1.95}, sevenMembers...)
+	e.reportScores(protocol.Evaluation{Version: 1, Loss: 1.9}, sevenMembers...)
+	var err error
+	if version := e.run.GetResult().Version; version != 1 {
+		err = fmt.Errorf("the result is version %d, expected 1", version)
+	}
+	knownbug.ExpectFailure(t, "A coarse preview can cost the best version its place", err)
 }
 
 func TestRefutationOutlastsAnExtensionAndADelayedNomination(t *testing.T) {

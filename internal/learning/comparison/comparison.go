@@ -222,31 +222,34 @@ func (c Comparison) UpdateSelection(candidates []uint32) Selection {
 	return c.Selection
 }
 
-// judgeLastVersion is compareWithBest on exact scores. Without that of the best version, the score of its preview can
-// nominate the last version in its place, as it can any other. Only the exact score can reject the last version.
-func (c Comparison) judgeLastVersion(report Report, getTolerance func(Report, Score) float64) vote {
+// isLastVersionNominated applies the rule of UpdateSelection to the exact scores of the last version. Most voters then find
+// it no worse than the start, so it is confirmed too. A preview has no tolerance, because its error has no bound.
+func (c Comparison) isLastVersionNominated() bool {
 	findNominatingScore := func(report Report, version uint32) (Score, bool) {
 		if version == c.BestVersion && version < c.LastTrainedVersion {
 			return findAnyScore(report, version)
 		}
 		return c.findExactScore(report, version)
 	}
-	if c.compareWithBest(report, c.LastVersion, findNominatingScore, getTolerance) == voteAccept {
-		return voteAccept
-	}
-	return c.compareWithBest(report, c.LastVersion, c.findExactScore, getTolerance)
+	return c.isMajority(func(report Report) bool {
+		return c.compareWithBest(report, c.LastVersion, findNominatingScore, getZeroTolerance) == voteAccept
+	})
 }
 
-// SelectResult follows UpdateSelection. The result is the last version if most voters accept it, and the best version if at
+// SelectResult follows UpdateSelection. The result is the last version if most voters nominate or accept it, and the best version if at
 // least half do not and most confirm the best. It becomes the ConfirmedVersion of selection.
 func (c Comparison) SelectResult() (selection Selection, isDecided bool) {
 	countLastVotes := func(getTolerance func(Report, Score) float64) vote {
-		return c.countVotes(func(report Report) vote { return c.judgeLastVersion(report, getTolerance) })
+		return c.countVotes(func(report Report) vote {
+			return c.compareWithBest(report, c.LastVersion, c.findExactScore, getTolerance)
+		})
 	}
 	isBestConfirmed, _ := c.VerifyVersion(c.BestVersion)
 	selection = c.Selection
 	switch outcome := countLastVotes(getResultTolerance); {
 	case c.LastTrainedVersion <= c.StartVersion: // Nothing was trained, so every version is the start.
+	case c.isLastVersionNominated():
+		selection.BestVersion, selection.ConfirmedVersion = c.LastVersion, c.LastVersion
 	case outcome == voteAccept:
 		if selection.ConfirmedVersion = c.LastVersion; !isBestConfirmed || countLastVotes(getZeroTolerance) == voteAccept {
 			selection.BestVersion = c.LastVersion
