@@ -139,6 +139,39 @@ def test_new_pattern_scans_only_the_files_that_it_covers_and_those_that_have_cha
     assert scanned_paths == [{"data/Litigation", "data/Share/0", *PATHS[:2]}]
 
 
+@pytest.mark.parametrize("returns_during_scan", [False, True])
+@pytest.mark.parametrize("cause", ["deletion", "pattern", "complete scan"])
+def test_missing_file_that_returns_around_a_scan_with_another_cause_is_read(cause, returns_during_scan, monkeypatch):
+    def scan_changes(findings):
+        monitor._sweeper.take_findings.return_value = findings
+        with pytest.raises(ContractWithdrawnError):
+            monitor._scan_again()
+        monitor.end_scan()
+
+    def scan_and_return_file(*arguments):
+        scan_files(*arguments)
+        Path("moved.txt").rename(returned_path)
+
+    monkeypatch.setattr(corpus_monitor.CorpusMonitor, "_wait_for_change", lambda monitor: monitor._stop_request.wait())
+    monkeypatch.setattr(corpus_monitor, "CorpusSweeper", create_idle_sweeper)
+    (returned_path, withdrawn_path), scan_files = (Path(path).absolute() for path in PATHS[:2]), Corpus.scan_files
+    with start_monitor() as monitor:
+        returned_path.rename("moved.txt")
+        scan_changes(Findings({bytes(returned_path)}))
+        if returns_during_scan:
+            monkeypatch.setattr(Corpus, "scan_files", scan_and_return_file)
+        else:
+            Path("moved.txt").rename(returned_path)
+        if cause == "pattern":
+            EXCLUSIONS_PATH.write_text("Litigation\nShare/1\n")
+            scan_changes(Findings())
+        else:
+            withdrawn_path.unlink()
+            scan_changes(Findings({bytes(withdrawn_path)}, needs_scan=cause == "complete scan"))
+        assert (str(returned_path) in monitor._sweeper.missing_paths) == returns_during_scan
+        assert list_texts(monitor._corpus) == PUBLIC | {*PATHS[2:], *PATHS[:1] * (not returns_during_scan)}
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_new_patterns_withhold_in_a_running_trainer_what_a_complete_scan_does(seed, monkeypatch):
     def choose_path(suffix):

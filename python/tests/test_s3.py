@@ -11,8 +11,8 @@ from test_blocked_mount import is_blocked, wait_until
 from test_containers import create_archive
 from test_corpus import list_texts
 from test_excluded_text import PROBLEMS_PATH, SECRET, write_text
-from test_exclusions import PUBLIC, enter_directory, scan_texts
-from test_large_collections import read_passages
+from test_exclusions import EXCLUSIONS_PATH, PUBLIC, enter_directory, scan_texts
+from test_large_collections import create_idle_sweeper, read_passages
 from test_tables import format_parquet, run_review
 
 from sparsemerge.agent.send_barrier import SendBarrier
@@ -121,6 +121,26 @@ def test_large_collection_withdraws_an_object_without_a_listing_of_its_prefix(se
             monitor.check_contracts()
         assert list_texts(monitor._corpus) == {"Rent", "Fee", *["Notice"] * (change == "replacement")}
     assert all(prefix.endswith(".txt") for prefix in server.listed_prefixes)
+
+
+@pytest.mark.parametrize("is_prefix", [False, True])
+def test_new_pattern_sends_no_request_for_each_excluded_object(server, is_prefix, monkeypatch):
+    monkeypatch.setattr(corpus_monitor, "MAXIMUM_SMALL_FILE_COUNT", 0)
+    monkeypatch.setattr("sparsemerge.documents.corpus.MAXIMUM_OBJECT_REQUEST_COUNT", 5)
+    monkeypatch.setattr(corpus_monitor.CorpusMonitor, "_wait_for_change", lambda monitor: monitor._stop_request.wait())
+    monkeypatch.setattr(corpus_monitor, "CorpusSweeper", create_idle_sweeper)
+    server.objects |= {f"contracts/draft-{index}.txt": f"Draft {index}".encode() for index in range(3)}
+    count = 6 if is_prefix else 1
+    server.objects |= {f"contracts/Litigation/{index}.txt": f"{SECRET} {index}".encode() for index in range(count)}
+    server.objects["contracts/copy.txt"] = SECRET.encode()
+    arguments = create_arguments(data=[ROOT], exclude=["draft-*"])
+    with corpus_monitor.monitor_corpus(arguments, SendBarrier(Path("member")), None) as monitor:
+        server.listed_prefixes.clear()
+        EXCLUSIONS_PATH.write_text(f"draft-*\n{'Litigation' if is_prefix else 'Litigation/0.txt'}\n")
+        with pytest.raises(ContractWithdrawnError):
+            monitor.check_contracts()
+        assert list_texts(monitor._corpus) == {"Rent", "Term"}
+    assert set(server.listed_prefixes) - {"contracts/"} == (set() if is_prefix else {"contracts/Litigation/0.txt"})
 
 
 def test_large_collection_reads_a_new_excluded_object(server, monkeypatch):

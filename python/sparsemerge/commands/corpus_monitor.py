@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import logging
 import math
+import os
 import sys
 import threading
 import time
@@ -189,13 +190,13 @@ class CorpusMonitor:
         if self._thread and not self._thread.is_alive():
             self._scan_again()
 
-    def record_scan(self, paths: Collection[bytes] | None = None) -> bool:
+    def record_scan(self, paths: Collection[bytes] | None = None, returned_paths: Collection[bytes] = ()) -> bool:
         """Returns whether a contract was withdrawn, until the end of the scan of `paths` that has just completed.
 
         Changes during that scan are read by a second one. A file that changes during the second one is dropped, because
-        further scans may never end without a change.
+        further scans may never end without a change. `returned_paths` are the missing files that existed at its start.
         """
-        directory = self._run_directory
+        directory, expected_paths = self._run_directory, {*returned_paths, *(paths or ())}
         if paths is None:
             storage.update_listings(list_roots(self._arguments.data))
         if file_ids := self._list_changed_files(paths):
@@ -207,7 +208,7 @@ class CorpusMonitor:
         if self._withhold_files():
             report_scan(self._corpus, self._arguments.data, directory / PROBLEMS_FILE_NAME)
         is_withdrawn = record_contracts(directory, self._corpus.list_digests())
-        self._report_missing_files()
+        self._report_missing_files(expected_paths)
         return is_withdrawn
 
     def end_scan(self) -> None:
@@ -266,20 +267,22 @@ class CorpusMonitor:
     def _scan_again(self) -> None:
         self.close()
         self._barrier.begin_scan()
-        paths = self._take_changed_paths()
+        returned_paths = set(map(os.fsencode, call_in_access_thread(lambda: list_present_paths(self._missing_paths))))
+        paths = self._take_changed_paths(returned_paths)
         self._scan_files(paths)
-        if self.record_scan(paths):
+        if self.record_scan(paths, returned_paths):
             raise ContractWithdrawnError
         self.end_scan()
 
-    def _take_changed_paths(self) -> set[bytes] | None:
+    def _take_changed_paths(self, returned_paths: set[bytes]) -> set[bytes] | None:
         """Returns None if the scan must be complete. Adds the new patterns, and the paths that they cover."""
         if not self._sweeper or (findings := self._sweeper.take_findings()).needs_scan:
             return None
-        if len(findings.changed_paths) > MAXIMUM_CHANGED_COUNT or call_in_access_thread(self._is_reading_changed):
+        changed_paths = findings.changed_paths | returned_paths
+        if len(changed_paths) > MAXIMUM_CHANGED_COUNT or call_in_access_thread(self._is_reading_changed):
             return None
         if not (new_lines := self._list_new_lines()):
-            return findings.changed_paths
+            return changed_paths
         if any(line.startswith(SKIP_PREFIX) or is_redaction_line(line) for line in new_lines):
             return None
         self.stop_sweeper()
@@ -287,7 +290,7 @@ class CorpusMonitor:
         if (paths := self._corpus.record_new_patterns(self._arguments.data, self._exclusions)) is None:
             return None
         # A file that was deleted before the pattern was added is no longer covered.
-        return paths | self._corpus.list_file_paths(self._list_changed_files(None))
+        return paths | changed_paths | self._corpus.list_file_paths(self._list_changed_files(None))
 
     def _scan_files(self, paths: Collection[bytes] | None) -> None:
         if paths is None:
@@ -299,8 +302,11 @@ class CorpusMonitor:
         self._corpus.scan_files(self._arguments.data, self._exclusions, self.file_keys, paths)
         report_scan(self._corpus, self._arguments.data, self._run_directory / PROBLEMS_FILE_NAME)
 
-    def _report_missing_files(self) -> None:
-        """Appends to the report of the last scan, which names only the files that it has listed."""
+    def _report_missing_files(self, expected_paths: Collection[bytes]) -> None:
+        """Appends to the report of the last scan, which names only the files that it has listed.
+
+        That scan has looked for `expected_paths`. Any other missing file may have returned too late for it.
+        """
         problems_path = self._run_directory / PROBLEMS_FILE_NAME
         if paths := list(self._corpus.iterate_missing_paths(self.used_file_keys)):
             with problems_path.open("a", encoding="utf-8") as file:
@@ -308,7 +314,9 @@ class CorpusMonitor:
             message = "%d files are missing, such as %r (all are named in %s); they are read when they return"
             logger.warning(message, len(paths), storage.format_location(paths[0]), problems_path)
         # A file that exists although a scan has not listed it must not cause one scan after another.
-        unlisted_paths = set(filter(storage.is_present, self._missing_paths))
+        unlisted_paths = {
+            path for path in self._missing_paths if os.fsencode(path) in expected_paths and storage.is_present(path)
+        }
         self._missing_paths = sorted(set(self._corpus.iterate_missing_paths(self.file_keys)) - unlisted_paths)
 
     def _iterate_exclusion_checks(self, corpus: Corpus) -> Iterator[bool]:

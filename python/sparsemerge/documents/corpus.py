@@ -28,6 +28,8 @@ from sparsemerge.errors import SparsemergeError
 from sparsemerge.run_directory import find_member_directory
 
 FILE_CHECKS_PER_QUERY = 4000
+# A scan of more objects of S3 than this lists the roots instead of sending one request for each object.
+MAXIMUM_OBJECT_REQUEST_COUNT = 1000
 # Private training ignores `is_held_out`. This selects the passages that it reads in neither a contract nor its drafts.
 # With `are_distinct`, it reads a near-duplicate by its own `group_key`, whatever its `unit`.
 PRIVATE_HELD_OUT_CONDITION = f"""group_key % {HELD_OUT_PERIOD} = 0 AND NOT EXISTS (
@@ -75,6 +77,8 @@ class Corpus(CorpusDatabase):
         if paths is None:
             storage.update_listings(list_roots(roots))
             self.data_directories = call_in_access_thread(lambda: resolve_data_directories(roots))
+        elif sum(map(storage.is_remote, paths)) > MAXIMUM_OBJECT_REQUEST_COUNT:
+            storage.update_listings(list_roots(roots))
         else:
             call_in_access_thread(lambda: storage.update_objects(list(map(os.fsdecode, paths))))
         self.text_revision = get_text_revision(self.directory)
@@ -96,8 +100,15 @@ class Corpus(CorpusDatabase):
         if selection.has_covered_links:
             return None
         directories = set(map(bytes, selection.covered_directories))
-        paths = directories.union(map(bytes, selection.covered_files | selection.incomplete_files))
+        files = itertools.filterfalse(self._is_excluded_file, map(bytes, selection.covered_files))
+        paths = directories.union(files, map(bytes, selection.incomplete_files))
         return paths.union(*map(self.list_paths_below, directories))
+
+    def _is_excluded_file(self, path: bytes) -> bool:
+        """Reports whether the last scan has recorded `path` as excluded, without a signature and without contracts."""
+        query = """SELECT count(*) FROM files CROSS JOIN problems ON file = id
+            WHERE path = ? AND signature IS NULL AND contract_count = 0 AND kind = 'excluded'"""
+        return bool(self.query_number(query, path))
 
     def list_paths_below(self, directory: bytes) -> list[bytes]:
         """Returns those of the files and problems of the last scan."""
