@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import json
+import os
 import random
 import shutil
 import sqlite3
@@ -31,6 +32,8 @@ from sparsemerge.commands.scan import store_exclusions
 from sparsemerge.documents import storage
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.documents.fingerprints import compute_fingerprints
+from sparsemerge.documents.listing import Walker
+from sparsemerge.documents.selection import Selection
 from sparsemerge.errors import ContractWithdrawnError, SparsemergeError
 from sparsemerge.run_directory import get_run_directory
 
@@ -314,6 +317,24 @@ def check_until_current(monitor):
         monitor.check_contracts()
     except ContractWithdrawnError:
         monitor.end_scan()
+
+
+def test_forked_reader_of_an_excluded_member_creates_no_walker(monkeypatch):
+    """In Python 3.11 that takes a lock, which a monitor's thread can hold at the fork."""
+
+    def create_walker(*arguments):
+        Path(f"walker-{os.getpid()}").touch()
+        return Walker(*arguments)
+
+    write_files("data/Litigation/a.txt")
+    scan_texts("Litigation")
+    Path("data/a.zip").write_bytes(create_archive({"Litigation/a.txt": SECRET}))
+    selections = [Selection(Path("data"), ["Litigation"], Path("member")) for _ in range(2)]
+    files = list(filter(None, selections[0].iterate_unread_files()))
+    monkeypatch.setattr("sparsemerge.documents.selection.Walker", create_walker)
+    selections[1].record_covered_files(files)
+    assert selections[1].has_new_texts
+    assert [path.name for path in Path().glob("walker-*")] == [f"walker-{os.getpid()}"]
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -231,6 +231,8 @@ class Selection:
         self._save_exclusions([], {})  # It assigns the generations.
         get_settings = functools.cache(self._create_settings)
         filter_member = functools.partial(self._filter_covered_member, {file.path for file in files if file.covers})
+        if files:  # In Python 3.11, a forked reader would wait for the property's lock if another thread holds it.
+            _ = self._walkers
         results = read_files((file.path for file in files), lambda contract: contract, filter_member)
         save_time = time.monotonic()
         for file, (path, items) in zip(files, _report_progress(results, "excluded files", len(files)), strict=True):
