@@ -150,6 +150,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [Converting the replicated state once](one-state-format.md)
 - [Member lists and the status page](operator-input-and-page.md)
 - [Overload](overload.md)
+- [Pacing](pacing.md)
 - [Pipelined rounds](pipelined-rounds.md)
 - [Deciding rounds outside the state machine](policy-outside-the-state-machine.md)
 - [Members train from previews](previews.md)

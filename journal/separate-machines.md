@@ -61,7 +61,7 @@ the links' time? Does a power loss at peak traffic lose a saved update? The emul
 
 **Smallest cluster.** Nine servers of 8 cores and 1 Gbit/s in three regions 80 ms apart, and four generators 100 ms away with 0.5% loss.
 
-**Answer.** Yes. Each column is one run of 10 to 14 rounds with `link_mbit = 1000`, disks and 60,000-byte packets; the other machines are aggregators. Three figures are when half; 90%; the last had finished, in seconds since the previous version.
+**Answer.** Yes, except that 400 members take 6.3 to 6.7 s, where twice the links' 3.2 s is 6.4 s. Each column is one run of 10 to 14 rounds with `link_mbit = 1000`, disks and 60,000-byte packets; the other machines are aggregators. Three figures are when half; 90%; the last had finished, in seconds since the previous version.
 
 | Coordinators x members | 3 x 400 | 5 x 400 | 3 x 1,200 | 5 x 1,200 |
 | --- | --- | --- | --- | --- |
@@ -86,3 +86,28 @@ All 8,640 saved updates were merged once, no report had a violation, and 10 to 1
 
 **Second question.** Do those figures hold now that [late updates are received in full](pacing.md#two-faults-of-the-first-version)? Does pacing slow 400 x 400M or 4,000 x 40M, and what does the faster publication gain them?
 Those two need the 30 servers and eight generators of [the earlier runs](where-a-round-goes.md).
+
+One run each, on other machines than above, with no violation. The default layout had no change of the leader:
+
+| | 3 x 400 | 3 x 1,200 | 5 x 1,200 |
+| --- | --- | --- | --- |
+| Commit | `4c49c98c` | `4c49c98c` | `a5e7b4d1` |
+| Between versions, s | 6.6 | 16.1 | 16.0 |
+| Unsaved, by generator | 4 to 8% | 3 to 6% | 5 to 6% |
+
+3 x 1,200 is 2.8 s slower than before. No run separates the machines from the fixes of the pacer and the receipts.
+
+With 27 stores, on `a5e7b4d1`. "Paced" has `link_mbit = 1000` on every server; otherwise only the coordinators are paced, by default.
+
+| | 400 x 400M | Paced | 4,000 x 40M, 0.6.0 | 4,000 x 40M | Paced |
+| --- | --- | --- | --- | --- | --- |
+| **Between versions, s** | **10.6** | **11.3** | **8.9** | **8.7** | **9.7** |
+| The download ends | 2.8; 5.3; 7.7 | 2.5; 3.7; 4.5 | 2.5; 4.9; 7.3 | 3.1; 5.7; 7.9 | 2.1; 2.7; 4.3 |
+| The upload ends | 3.3; 4.5; 5.8 | 4.5; 6.8; 8.2 | 2.2; 4.3; 8.1 | 2.8; 4.8; 7.0 | 4.1; 6.4; 7.5 |
+| The receipt arrives | 5.1; 6.0; 6.7 | 5.2; 7.1; 7.8 | 4.4; 5.2; 6.4 | 4.5; 5.3; 6.4 | 4.6; 6.7; 7.4 |
+| From the close to the version | 4.0 | 3.0 | 3.4 | 2.8 | 1.8 |
+| Unsaved: the median generator; the worst | 17%; 32% | 5%; 16% | 15%; 38% | 8%; 13% | 5%; 10% |
+
+**400 x 400M misses 8 s, and is no faster than the 10.4 s of 0.6.0** on the earlier machines. The [faster publication](publication.md) does not show here: 4.0 s pass after the close, as before.
+Pacing moves 1 s of that before the close, and its turns add 1 s more. The stores' turns allow 0.85 of a link for four transfers of each update, which is 5.3 s for a round's 3.8 GB, and the links then idle until the next version.
+Only overlapping two rounds would use that time.

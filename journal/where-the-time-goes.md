@@ -9,14 +9,113 @@ For 0.7.0: what do its new rules for the vote, the bounds and the withdrawals co
 400 `sparsemerge-train` processes, each with its agent, ran on ten virtual machines of 8 AMD EPYC cores; three coordinators had 4 cores each, and there was no aggregator. All settings are the defaults,
 apart from the duration and the scaled `slowest_link_mbit`. [benchmarks/consortium](../benchmarks/consortium/README.md) has the commands and writes these tables. Each figure is from one run, with seed 1's data.
 
-- **Emulated:** steps of 3.98 to 15.9 s (3.75 s and the map's 6.2%), and one link of 5 Mbit/s per member for both directions, on which transfers count as for 40M parameters.
+- **Emulated:** steps of 3.88 to 15.5 s (3.75 s and the map's 3.5%; 6.2% before the [smaller map](smaller-map.md)), and one link of 5 Mbit/s per member for both directions, on which transfers count as for 40M parameters.
   A step includes its tokenizing, and all other work of the main thread is slowed as much, about 60 to 250 times.
 - **Not emulated:** agents and servers handle the real 393,216 parameters, so selection, replication, merge and publication take milliseconds. The simulator charges 1 s a round for them. Round trips are the proxy's 20 ms.
 - **Phases** come from the logs of agents, coordinators and trainers. A round's rows are medians over the rounds. A trainer's steps for a round can end after that round, because a step outlasts it.
 - **Shares** are samples: of the main thread's stack four times a second, and of the threads' states in `/proc` twice a second. A process is on disk if any thread is in an uninterruptible wait.
 - **The clock** starts at `run create` and omits version 0's download, which DiLoCo also gets for free. It ends with the last publication.
 
-## The last run
+## Release 0.7.0
+
+**The goal of 1,700 s is missed: the run needs about 1,865 s, by extrapolation.** Neither run on the new code reached DiLoCo's 3.5845. Both ran at the same time, on their own machines, with durations that were chosen beforehand.
+They precede the last fixes of the pacer, and the nomination of the last version still had [a tolerance](bug-preview-admits-worse-last-version.md). Without it, their logs give 339 and 351 votes for that version, where 201 suffice.
+
+| | 0.6.0 | Before the speed changes, `c5573136` | `9b0e8389`, 1,660 s | `9b0e8389`, 1,780 s |
+| --- | --- | --- | --- | --- |
+| Seconds until the last version | 2,010 | 2,022 | 1,697 | **1,822** |
+| Its test loss | 3.5850 | 3.5836 | 3.5931 | **3.5867** |
+| Seconds for 3.5845, at 0.009 per tenth of the time (the last two columns' slope) | 2,020 | 2,000 | 1,865 | **1,865** |
+| Times sooner than DiLoCo's 5,520 s | 2.73 | 2.76 | 2.96 | 2.96 |
+| Tokens; per second from the first step | 11.66M; 5,800 | 12.00M; 6,020 | 11.04M; 6,610 | 11.91M; 6,640 |
+| Limit of the recipe: those tokens at 7,389 a second, s | 1,580 | 1,620 | 1,490 | 1,610 |
+| Limit of the hardware, as counted [below](#release-060), s | 550 | 550 | 550 | 550 |
+| Main thread outside steps and tokenizing (goal: 4%) | 16% | 13.5% | 7.4% | 7.5% |
+| Median round; mean delay of a step, s | 5.61; 11.5 | 5.63; 11.6 | 5.16; 10.7 | 5.14; 10.7 |
+| Uploads that were not saved | 5% | 8.6% | 4.8% | 5.0% |
+| From the last version until 90% have their adapter, s (goal: 110) | 246 | 500 | **111** | **103** |
+| From `run create` until then, s | 2,273 | 2,539 | 1,825 | 1,941 |
+| Steal time of the members' machines | 2% | 11% | 12% | 15% |
+
+That is 1.13 times the limit of the recipe, and **3.4 times that of the hardware**. `verify` passed, and all 400 trainers ended with exit code 0, in each run. The longer run's phases:
+
+| Phase | Members | 50% done, s | 90% | Last | One request: median, s | Slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Start**, from `run create` |
+| Head of the map | 400 | 25.8 | 26.2 | 26.7 | 25.8 | 26.5 |
+| First version | 400 | 42.3 | 43.0 | 43.6 | 16.5 | 17.0 |
+| First step begins | 400 | 44.3 | 44.5 | 45.3 | 44.3 | 45.2 |
+| First saved update | 400 | 63.3 | 75.1 | 84.4 | 2.68 | 4.01 |
+| Preconditioner in use | 400 | 87.7 | 110 | 123 | 0.007 | 1.12 |
+| **A round**, from the previous publication |
+| Preview download | 400 | 2.36 | 2.60 | 3.98 | 2.31 | 3.56 |
+| Training | 265 | 8.76 | 14.7 | 21.1 | 6.63 | 16.5 |
+| Hand-over to the agent | 265 | 9.21 | 15.4 | 22.5 | 0.11 | 0.59 |
+| Selection and encoding | 252 | 2.36 | 2.48 | 2.67 | 0.009 | 0.25 |
+| Upload | 240 | 4.45 | 4.87 | 5.06 | 2.10 | 3.69 |
+| Replication and receipt | 240 | 4.52 | 4.94 | 5.12 | 0.036 | 0.56 |
+| Merge | 1 | 5.06 | 5.06 | 5.06 | 0.019 | 0.15 |
+| Publication | 1 | 5.14 | 5.14 | 5.14 | 0.069 | 0.29 |
+| **End**, from the last publication |
+| Exact last version | 400 | 78.8 | 79.1 | 79.4 | 75.0 | 75.3 |
+| Final comparison, and the trainer's exit | 400 | 92.2 | 103 | 120 | 92.2 | 117 |
+
+| Resource | Shares of the time |
+| --- | --- |
+| Trainer's main thread | steps 90.2%, tokenizing 2.3%, hand-over 1.9%, evaluation 1.7%, probes 1.0%, shrinkage 0.8%, start point 0.7%, _list_children 0.2% |
+| Member's link | receiving 41.8%, idle 32.8%, sending 22.9%, both 2.5% |
+| Agent | sleeping 94.6%, running 5.2%; 0.016 cores |
+| Members' machines | idle 54.4%, busy 30.8%, steal 14.8%; 1.0 Mbit/s sent |
+| coordinator-1 | sleeping 49.0%, running 32.0%, disk 19.0%; 0.410 cores. Its machine: idle 71.1%, busy 19.2%, steal 9.7%; 11.4 Mbit/s sent |
+| coordinator-2 | running 39.3%, disk 34.6%, sleeping 26.1%; 0.665 cores. Its machine: idle 48.6%, busy 29.2%, steal 22.2%; 13.2 Mbit/s sent |
+| coordinator-3 | sleeping 35.6%, running 35.0%, disk 29.4%; 0.457 cores. Its machine: idle 60.2%, busy 22.1%, steal 17.8%; 10.7 Mbit/s sent |
+
+| Mean of a round's saved updates | First 90% | Last 10% | The last |
+| --- | --- | --- | --- |
+| Receiving, s | 2.13 | 2.07 | 2.05 |
+| Waiting for the planned start, s | 0.24 | 0.28 | 0.33 |
+| Selecting, encoding and on disk, s | 0.03 | 0.05 | 0.09 |
+| Sending, s | 2.10 | 2.64 | 2.71 |
+| Waiting for the receipt, s | 0.08 | 0.09 | 0.09 |
+| Waiting for 90% of the others, s | 0.48 | 0.00 | 0.00 |
+| Download during the upload, s | 0.19 | 0.31 | 0.33 |
+| Share that substitutes | 0.00 | 0.00 | 0.00 |
+| Share without a delta | 0.96 | 0.92 | 0.92 |
+| Trainer's speed | 0.52 | 0.70 | 0.70 |
+| Machine's steal share | 0.14 | 0.15 | 0.17 |
+
+**Members compute.** Their main threads wait for less than 0.2% of the time. The coordinators' machines lost 10 to 22% as steal time, which lengthens their waits for the disk; a receipt still takes 0.04 s.
+
+| Phase | Long tail | Cause |
+| --- | --- | --- |
+| A round | 0.2 s of 5.1 s | More work: the last tenth start when the others do, and send for 0.5 s longer. They are the faster trainers, which probably have larger updates |
+| Training and hand-over | 6 to 7 s | Slower machines. No round waits for them |
+| The end | 17 s | All have the version within 1 s, and then evaluate it, vote and write their files at their own speed. The last tenth are only a little slower (0.48 against 0.55), so that is not the whole cause |
+
+### Each change by itself
+
+A full-size run for each change did not fit, and differences of the loss below 0.003 mean nothing. So each gain is that of the quantity which only this change affects, between the second and the last column.
+
+| Change | Its quantity | Gain |
+| --- | --- | --- |
+| [Cheaper and rarer work per submission](submission-cost.md) | Time in steps: 86.5 to 92.5% | 6.9% more tokens |
+| [The smaller map](smaller-map.md) | A step: 3.98 to 3.88 s, by the emulation's assumption. The preconditioner is in use after 88 s, not 143 s | 2.6% more tokens |
+| [Uploads planned for the byte limit](late-uploads.md), and the [decay](bug-decay-during-uploads.md) | Rounds 9% shorter, and the delay 7% | Not visible in the loss |
+| [The refinement](exact-result.md) | The exact version: 218 to 79 s | 139 s at the end |
+| The nomination of the last version | From the exact version to the adapter: 282 to 24 s | 258 s at the end |
+
+**Wrong guess.** 10% more tokens a second and shorter rounds were expected to give 1,700 to 1,800 s. For the same tokens the loss is 0.003 *higher*, which gives back a third of the gain.
+That is at the limit of the noise, but both runs agree. The smaller map and the rarer shrinkage were tuned on `quick`, and no run separates them on `scale`.
+
+### What stands in the way
+
+1. **Tokens: a factor of 3.** The recipe needs about 12.2M where centralized training needs 4M. Even with no work outside plain steps, they take 1,650 s, and the start 28 s. So 1,700 s needs fewer tokens, not a faster system.
+   The delay of 10.7 s is near its [floor on this link](late-uploads.md).
+2. **7.5% outside the steps:** the hand-over 1.9%, evaluation 1.7%, probes 1.0%, shrinkage 0.8% and the start point 0.7%. [What is left](submission-cost.md) is memory traffic, or would delay a pause.
+3. **The map:** 3.5% of each step, and 26 s for its head, without which no step is possible.
+4. **The end:** 75 s of the 103 s are the refinement's 9 bits per parameter.
+
+## Release 0.6.0
 
 Commit `201e3871`. It differs from the release in two ways that can affect the loss: it has the finer coordinate map of `1e06b189`, which was reverted, and it lacks the earlier decay of `84f2d091`.
 
@@ -88,7 +187,7 @@ The names with an underscore, and `<genexpr>`, are functions outside the named a
 | First saved update | 13 s | Slower machines, with a mean speed of 0.28 against 0.57 in the first run. A first delta needs a step and probes, so rounds 1 and 2 take 25 s each |
 | The end | 99 s | A fault. The exact version takes 217 s, but seven members took each coordinator in turn for slow, switched four or more times, and received 2.1 MB instead of 1.36 in up to 338 s. The first run had no such case. Whether the client or the emulated link starts it was not isolated |
 
-## What changed between the runs
+## What changed between the runs of 0.6.0
 
 Differences of the loss below 0.003 mean nothing, so only the direct measurements separate the changes.
 
@@ -116,7 +215,7 @@ The last tenth of a round was first blamed on later targets, but both groups had
 
 **Abandoned.** A simulator run with the finer map, on one more machine, was stopped after about 110 rounds. It did not need a borrowed machine. Its validation loss oscillated by up to 0.02 between evaluations, as the real runs' test loss does.
 
-## What stands in the way
+## What stood in the way of 0.6.0
 
 1. **Tokens: a factor of 2.9.** The recipe needs 11.7M where centralized training needs about 4M. Real trainers need no more than the simulator, so no scheduling of trainers, agents or servers as they are will recover it.
    A step takes 11.5 s to reach a preview, and its entries then still [wait for their partitions](delay-limits-the-step.md). At that delay the step size is already at its limit: versions 119, 123 and 127 have 3.748, 3.786 and 3.729.
