@@ -6,3 +6,6 @@
 - **Fix:** a preview has no tolerance. It can only nominate the last version, by the rule for every other version. Otherwise exact scores compare the two.
 - **What remains:** a last version between the exact best one and its preview [still wins](exact-result.md#the-nominee).
 - **Test:** `TestLastVersionNeedsTheExactNomineeIfItIsWorseThanItsPreview`.
+
+A second tester found that the relaxed limit of the rule's property test fails at seed 112,711, beyond CI's 3,000. It takes a nominee for confirmed with hostile scores, although hostile voters and those with only its preview can be a majority.
+No history of 120,000 delivered an unconfirmed version, or one worse than the nominee's preview.

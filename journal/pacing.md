@@ -110,4 +110,6 @@ An independent model that tested the servers found both.
 | Three coordinators | 9.6, 7.9, 6.8, 6.2, 7.3, 5.9, 6.0 | 5% | 0 |
 | Five, three times the load | 30, 24, 18 | 4% | 0 |
 
+On `04adc2ad`, full size at 333 Mbit/s, three alternating runs of five rounds had medians of 15.6, 15.5 and 14.7 s without an election. Release 0.6.0 had 42, 40 and 40 s, with 8 or 9 elections.
+
 Simulated members complete a late upload; agents end it with the round's publication.

@@ -100,6 +100,25 @@ def test_data_link_with_a_new_target_withdraws_the_missing_contracts(arguments, 
         assert list_texts(monitor._corpus) == {"lease"}
 
 
+def test_missing_files_that_exist_behind_links_cause_no_further_scans(arguments):
+    for name in ("x", "y"):
+        (arguments.data / name).mkdir()
+        (arguments.data / name / "contract.txt").write_text(name)
+    with monitor_corpus(arguments, SendBarrier(arguments.directory), None) as monitor:
+        for name in ("x", "y"):
+            (arguments.data / name).rename(arguments.data / f"archive-{name}")
+            with pytest.raises(ContractWithdrawnError):
+                monitor.check_contracts()
+            monitor.end_scan()
+            monitor.check_contracts()
+            (arguments.data / name).symlink_to(f"archive-{name}")
+            monitor.check_contracts()
+        with mock.patch.object(monitor, "_scan_again", wraps=monitor._scan_again) as scan_again:
+            for _ in range(3):
+                monitor.check_contracts()
+    assert not scan_again.called
+
+
 def test_scan_of_another_command_does_not_change_the_files_of_a_run(arguments):
     barrier = SendBarrier(arguments.directory)
     with monitor_corpus(arguments, barrier, None) as monitor:

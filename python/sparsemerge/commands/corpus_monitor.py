@@ -133,7 +133,7 @@ class CorpusMonitor:
         self._redaction_revision = redaction_revision
         self._unread_file_filter = UnreadFileFilter()
         self._unread_files = set[UnreadFile]()  # The checks have found them, and check_contracts has not read them.
-        self._missing_paths = list[str]()
+        self._missing_paths, self._unlisted_paths = list[str](), set[str]()
         self._passage_log, self._passage_log_mutex = PassageLog(self._run_directory), threading.Lock()
         self._sweeper: CorpusSweeper | None = None
         self._slow_check_count = 0
@@ -317,7 +317,9 @@ class CorpusMonitor:
         unlisted_paths = {
             path for path in self._missing_paths if os.fsencode(path) in expected_paths and storage.is_present(path)
         }
-        self._missing_paths = sorted(set(self._corpus.iterate_missing_paths(self.file_keys)) - unlisted_paths)
+        # They add up over successive such scans, or two of them would alternate. Any other scan watches them again.
+        self._unlisted_paths = self._unlisted_paths | unlisted_paths if unlisted_paths else set()
+        self._missing_paths = sorted(set(self._corpus.iterate_missing_paths(self.file_keys)) - self._unlisted_paths)
 
     def _iterate_exclusion_checks(self, corpus: Corpus) -> Iterator[bool]:
         """Yields True if an exclusion covers a used file through a new link, and False at each other step."""
