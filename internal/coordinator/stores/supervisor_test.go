@@ -71,7 +71,8 @@ func (l *testLeader) exchange(ctx context.Context, address, _ string, assignment
 	}
 	l.mutex.Unlock()
 	select {
-	case <-time.After(delay):
+	// A timer that is due at once runs on its caller. Go 1.26's race detector can crash if several do that in one bubble.
+	case <-time.After(max(delay, time.Nanosecond)):
 		return placement.Response{Report: report, Name: address, Address: address, Replica: 1}, nil
 	case <-ctx.Done():
 		return placement.Response{}, ctx.Err()
