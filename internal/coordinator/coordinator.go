@@ -165,7 +165,7 @@ func (c *coordinator) listTasks() []task {
 		{name: "request signing key", step: c.keys.requestSigningKey, followsProgress: true},
 		{name: "supervise runs", step: c.runs.superviseRuns, followsProgress: true},
 		{name: "record selection", isLeaderOnly: true, step: c.results.recordSelections, followsProgress: true, events: c.machine.evaluations},
-		{name: "upgrade state", isLeaderOnly: true, step: c.log.upgradeState, followsProgress: true},
+		{name: "upgrade state", isLeaderOnly: true, step: c.log.upgradeOrResign, followsProgress: true},
 		{name: "revoke retired replicas", isLeaderOnly: true, step: c.revokeRetiredReplicas, followsProgress: true},
 		{name: "archive audit log", isLeaderOnly: true, step: c.log.archiveAudit},
 		{name: "archive manifests", isLeaderOnly: true, step: c.versions.archiveManifests},

@@ -78,6 +78,26 @@ func (l *commandLog) upgradeState(ctx context.Context) error {
 	return l.waitForBarrier(ctx)
 }
 
+// upgradeOrResign is the leader's task. Until the upgrade only replicas of an earlier release can run rounds, so one of them must lead.
+func (l *commandLog) upgradeOrResign(ctx context.Context) error {
+	err := l.upgradeState(ctx)
+	if !errors.Is(err, errEarlierRelease) {
+		return err
+	}
+	var successors []uint64
+	for _, peer := range l.peers.queryPeers(ctx, nil) {
+		if errors.Is(peer.err, errEarlierRelease) {
+			successors = append(successors, peer.id)
+		}
+	}
+	if len(successors) == 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, leadershipTransferTimeout)
+	defer cancel()
+	return l.node.TransferLeadership(ctx, successors...)
+}
+
 // checkPeerReleases does not wait for a minority that is down. If it returns with an earlier release, it stops at the upgrade's entry.
 func checkPeerReleases(peers []peerResponse) error {
 	var failures []error

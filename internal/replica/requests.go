@@ -99,11 +99,11 @@ func (n *Node) OverrideRecovery() error {
 }
 
 // TransferLeadership returns once another replica leads. It returns at once if this one is not the leader
-// or no peer is reachable.
-func (n *Node) TransferLeadership(ctx context.Context) error {
+// or no peer is reachable. If successors is not empty, it offers the role only to those replicas.
+func (n *Node) TransferLeadership(ctx context.Context, successors ...uint64) error {
 	wasLeader := n.IsLeader()
 	for wasLeader && (n.IsLeader() || n.status.Load().Leader == 0) && n.transport.HasReachablePeer() {
-		if err := n.postEvent(ctx, n.core.TransferLeadership); err != nil {
+		if err := n.postEvent(ctx, func() { n.core.TransferLeadership(successors) }); err != nil {
 			return err
 		}
 		if !wait.SleepForDuration(ctx, consensus.TickInterval/5) {

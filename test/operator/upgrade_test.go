@@ -132,19 +132,45 @@ func TestOpenRoundOfFormat6OutlastsARollingUpgrade(t *testing.T) {
 	})
 }
 
-func checkUpgradeOfOpenRound(t *testing.T, previousBinary string, options localcluster.Options) {
+// startReleasedRun returns a cluster of previousBinary that has trained one round with two members of that release.
+func startReleasedRun(t *testing.T, previousBinary string, options localcluster.Options) (*consortium, []*firm) {
 	cluster := clustertest.CreateClusterWithOptions(t, options)
 	for _, node := range cluster.ListNodes() {
 		node.Binary = previousBinary
 	}
 	clustertest.StartNodes(t, cluster)
 	c := &consortium{shell: shell{t: t, directory: filepath.Dir(cluster.Directory)}, cluster: cluster}
-	previous := shell{t: t, directory: c.directory, binary: previousBinary}
-	firms := previous.inviteFirms(2)
+	firms := shell{t: t, directory: c.directory, binary: previousBinary}.inviteFirms(2)
 	c.writeAdapter("initial")
 	c.createRun("initial")
 	c.trainRound(firms...)
-	previous.runCommand("cluster", "rotate-key")
+	return c, firms
+}
+
+func TestRoundsContinueAfterAnUpgradedCoordinatorIsElected(t *testing.T) {
+	t.Parallel()
+	c, firms := startReleasedRun(t, buildRelease(t, "0135bd31"), localcluster.Options{CoordinatorCount: 3, AggregatorCount: 1})
+	leader := c.findLeader()
+	followers := slices.DeleteFunc(slices.Clone(c.cluster.Coordinators), func(node *localcluster.Node) bool { return node == leader })
+	upgraded, outdated := followers[0], followers[1]
+	require.NoError(t, upgraded.StopProcess())
+	upgraded.Binary = clustertest.GetBinary(t)
+	require.NoError(t, upgraded.StartProcess())
+	c.runCommand("cluster", "wait")
+
+	// The third coordinator misses entries, so only the upgraded one can succeed the leader.
+	require.NoError(t, outdated.StopProcess())
+	c.updateRounds(10)
+	require.NoError(t, leader.StopProcess())
+	require.NoError(t, outdated.StartProcess())
+	c.waitUntil(func(collect *assert.CollectT) { require.Equal(collect, outdated, c.findLeader()) })
+	c.trainRound(firms...)
+}
+
+func checkUpgradeOfOpenRound(t *testing.T, previousBinary string, options localcluster.Options) {
+	c, firms := startReleasedRun(t, previousBinary, options)
+	cluster := c.cluster
+	shell{t: t, directory: c.directory, binary: previousBinary}.runCommand("cluster", "rotate-key")
 	c.trainRound(firms...)
 	c.submitDelta(firms[0], c.waitForTask(firms[0], c.getRun()), 0)
 	c.waitUntil(func(collect *assert.CollectT) { require.Equal(collect, 1, c.getRun().Round.SavedCount) })

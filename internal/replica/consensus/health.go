@@ -122,12 +122,12 @@ func (c *Core) receiveHealth(from uint64, health Health) {
 
 // selectSuccessor returns the fastest of the eligible followers that hear this replica and that isSelected accepts, or raft.None.
 // A longer log decides between equally fast ones.
-func (c *Core) selectSuccessor(isSelected func(Measurement) bool) (successor uint64) {
+func (c *Core) selectSuccessor(isSelected func(id uint64) bool) (successor uint64) {
 	var bestDuration time.Duration
 	var bestMatch uint64
 	c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		health := c.election.health[id]
-		if !health.Eligible || health.ReceiverIsSilent || !isSelected(health.Measurement) || progress.Match == 0 ||
+		if !health.Eligible || health.ReceiverIsSilent || !isSelected(id) || progress.Match == 0 ||
 			!slices.Contains(c.applied.membership.Voters, id) || c.tickCount-c.election.contactTicks[id] > 2*healthTicks {
 			return
 		}
@@ -143,11 +143,13 @@ func (c *Core) selectSuccessor(isSelected func(Measurement) bool) (successor uin
 }
 
 // TransferLeadership starts to transfer the leadership to the best follower, if this replica is the leader.
-func (c *Core) TransferLeadership() {
+// If successors is not empty, only those followers are considered.
+func (c *Core) TransferLeadership(successors []uint64) {
 	if c.role != raft.StateLeader || c.node.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	if successor := c.selectSuccessor(func(Measurement) bool { return true }); successor != raft.None {
+	isSelected := func(id uint64) bool { return len(successors) == 0 || slices.Contains(successors, id) }
+	if successor := c.selectSuccessor(isSelected); successor != raft.None {
 		c.measurement.resignationTick = c.tickCount
 		c.node.TransferLeader(successor)
 	}

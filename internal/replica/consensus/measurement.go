@@ -162,7 +162,10 @@ func (c *Core) isMeasurementDue() bool {
 // judgeMeasurement compares the leader with the fastest follower that has finished. An unfinished step counts with its age.
 func (c *Core) judgeMeasurement() {
 	own, age := &c.measurement, c.getDurationSince(c.measurement.startTick)
-	successor := c.selectSuccessor(func(other Measurement) bool { return other.ID == own.ID && other.isFinished() })
+	successor := c.selectSuccessor(func(id uint64) bool {
+		other := c.election.health[id].Measurement
+		return other.ID == own.ID && other.isFinished()
+	})
 	var lostTime, totalDifference time.Duration
 	for step, followerDuration := range c.election.health[successor].Measurement.Durations {
 		duration := own.Durations[step]
