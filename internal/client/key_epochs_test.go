@@ -17,6 +17,7 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 var testUpdate = []byte("update")
@@ -89,6 +90,17 @@ func TestClientFollowsAnEpochAndRefusesTheReplacedKeyAfterARestart(t *testing.T)
 		require.NoError(t, call(cluster.connectClient(cluster.newKey, cluster.epochs, nil)), name)
 		require.Error(t, call(cluster.connectClient(cluster.firstKey, protocol.KeyEpochs{}, nil)), name)
 	}
+}
+
+// The replaced key's holder sends the same bytes as the cluster did before the rotation.
+func TestClientThatMissedAnEpochRefusesTheReplacedKey(t *testing.T) {
+	cluster := createRotatedCluster(t)
+	_, _, err := cluster.connectClient(cluster.firstKey, protocol.KeyEpochs{}, nil).SubmitUpdate(t.Context(), protocol.RunID{}, testUpdate)
+	var failure error
+	if err == nil {
+		failure = errors.New("the client accepted a receipt with the replaced key")
+	}
+	knownbug.ExpectFailure(t, "A member without a view since a revocation trusts that coordinator", failure)
 }
 
 func TestServerCannotWithholdTheEpochOfAnInvitation(t *testing.T) {

@@ -46,6 +46,13 @@ func TestBenchReportsEveryFigureUnderFaults(t *testing.T) {
 	}
 }
 
+func TestBenchChecksAgentsThatWorkInShifts(t *testing.T) {
+	t.Parallel()
+	report, diagnostics, exitCode := runBench(t, "--step-seconds=0.1", "--agents=2", "--shift-rounds=3", "--rounds=12", "--parameters=100000")
+	require.Zero(t, exitCode, diagnostics)
+	require.Positive(t, report["counts"].(map[string]any)["residual_checks"])
+}
+
 func TestBenchMeasuresASelectedFaultOnAnEmulatedNetwork(t *testing.T) {
 	t.Parallel()
 	clustertest.SkipIfUnavailable(t, "an emulated network needs root on Linux", exec.Command("unshare", "--net", "test", "-w", "/dev/net/tun").Run())

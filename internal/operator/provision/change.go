@@ -98,6 +98,7 @@ func ReplaceCoordinator(directory string, oldID uint64, server config.Server, me
 	memberIDs := slices.Sorted(maps.Keys(members))
 	newestID := slices.Max(append(listIDs(cluster.Coordinators), memberIDs...))
 	server.ID, server.Join, server.Replica = newestID+1, true, cluster.Coordinators[index].GetCoordinatorReplica()
+	server.LinkMbit = cluster.Coordinators[index].LinkMbit // The default could saturate the region's link.
 	isUnlisted := newestID >= getNextID(cluster.Coordinators)
 	if isLearner := newestID == cluster.Coordinators[index].ID && newestID != oldID; (isUnlisted || isLearner) && members[newestID] == server.Address {
 		server.ID = newestID // an earlier call was committed

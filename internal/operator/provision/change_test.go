@@ -38,6 +38,17 @@ func TestConcurrentChangeOfTheClusterFileIsRefused(t *testing.T) {
 	require.Equal(t, []config.Server{node.Server}, cluster.Aggregators)
 }
 
+func TestReplacedCoordinatorPassesOnItsLinkSpeed(t *testing.T) {
+	directory, cluster := t.TempDir(), config.NewCluster()
+	cluster.Coordinators = []config.Server{{ID: 1, Address: "127.0.0.1:7001", LinkMbit: 100}}
+	require.NoError(t, provision.CreateCluster(directory, cluster))
+	_, err := provision.ReplaceCoordinator(directory, 1, config.Server{Address: "127.0.0.1:7002"}, nil, nil, func(uint64) error { return nil })
+	require.NoError(t, err)
+	cluster, err = provision.LoadCluster(directory)
+	require.NoError(t, err)
+	require.EqualValues(t, 100, cluster.Coordinators[0].LinkMbit)
+}
+
 func TestRenewalWritesNoOutdatedNodeConfiguration(t *testing.T) {
 	directory, cluster := t.TempDir(), config.NewCluster()
 	cluster.Coordinators = []config.Server{{ID: 1, Address: "127.0.0.1:7001"}}

@@ -114,8 +114,9 @@ func (s *Session) waitForAgents(ctx context.Context) error {
 			return nil
 		}
 		err := s.Workload.CheckNewVersions(ctx)
-		// An agent that has sent an update from its residual has no task in that round, nor has one that lags on a slow link.
-		if err == nil && (s.options.Network != nil || s.Trainers[index].IsSavedWithoutTask(ctx, version)) {
+		// An agent that has sent an update from its residual has no task in that round, nor has one that lags on a slow link,
+		// or that has returned from a shift.
+		if err == nil && (s.options.Network != nil || s.options.ShiftRoundCount > 0 || s.Trainers[index].IsSavedWithoutTask(ctx, version)) {
 			err = s.Workload.RunRounds(ctx, func() bool { return !slices.ContainsFunc(s.Trainers, isUnchecked) })
 		}
 		if err != nil {

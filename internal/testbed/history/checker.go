@@ -109,8 +109,10 @@ type Checker struct {
 type memberRecord struct {
 	Member
 	lastSavedRound uint32
-	// excludedCount counts the rounds since lastSavedRound in which the member was live.
-	excludedCount    int
+	// excludedRounds describes the rounds since lastSavedRound in which the member was live.
+	excludedRounds []string
+	// hasDelta is true once the member's agent has confirmed a delta.
+	hasDelta         bool
 	isAlwaysEligible bool
 	refusalCounts    map[protocol.Code]uint64
 	// blockedTime is the close of the first of the consecutive rounds that the member could not attempt, or zero.

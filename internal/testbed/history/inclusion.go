@@ -2,6 +2,8 @@ package history
 
 import (
 	"cmp"
+	"fmt"
+	"strings"
 	"time"
 
 	"sparsemerge/internal/format/codec"
@@ -33,6 +35,24 @@ func (c *Checker) ExpectInclusion(member uint32) {
 	c.members[member].isAlwaysEligible = true
 }
 
+// RecordTask records that the agent of member has issued a task for round.
+func (c *Checker) RecordTask(member, round uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if round > c.checkedVersion {
+		c.getRound(round).hasTask[member] = true
+	}
+}
+
+// RecordDelta records that the agent of member has confirmed a delta for round.
+func (c *Checker) RecordDelta(member, round uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.members[member].hasDelta = true; round > c.checkedVersion {
+		c.getRound(round).deltaTimes[member] = c.now()
+	}
+}
+
 // updateBlockedTime reports whether the member has waited for the cluster for more than failoverTimeout at the close of the round.
 func (m *memberRecord) updateBlockedTime(record *roundRecord) bool {
 	isInRoster, hasRead := record.readers[m.ID]
@@ -45,8 +65,9 @@ func (m *memberRecord) updateBlockedTime(record *roundRecord) bool {
 }
 
 // checkInclusion verifies that no live honest member is left out of inclusionWindow rounds. A round counts if the member
-// saw it open, and either began its upload before the target time or was not given until then. It also counts if an
-// unanswered view request, download or upload has blocked the member for more than failoverTimeout. It requires c.mutex.
+// saw it open, and either began its upload before the target time or was not given until then. For an agent that has sent
+// a delta, its task and its delta take the place of the view and the upload. A round also counts if an unanswered view
+// request, download or upload has blocked the member for more than failoverTimeout. It requires c.mutex.
 func (c *Checker) checkInclusion(manifest protocol.Manifest, record *roundRecord) {
 	isOnTime := map[uint32]bool{}
 	for _, submission := range record.submissions {
@@ -54,18 +75,31 @@ func (c *Checker) checkInclusion(manifest protocol.Manifest, record *roundRecord
 			isOnTime[submission.update.Member] = true
 		}
 	}
+	for id, deltaTime := range record.deltaTimes {
+		isOnTime[id] = deltaTime.Before(record.targetTime)
+	}
 	for id, member := range c.members {
 		isBlocked := member.updateBlockedTime(record)
+		hasSeenRound := (member.IsHonest && record.readers[id]) || (member.hasDelta && record.hasTask[id])
 		switch {
 		case len(manifest.Updates) == 0:
 		case member.lastSavedRound == manifest.Version:
-			member.excludedCount = 0
-		case isBlocked, member.isAlwaysEligible, member.IsHonest && record.readers[id] && (isOnTime[id] || record.closedBefore.Before(record.targetTime)):
-			if member.excludedCount++; member.excludedCount == inclusionWindow {
-				c.addViolation(Inclusion, "member %d was live or blocked by the cluster in %d rounds from round %d to round %d, and was saved in none",
-					id, inclusionWindow, member.lastSavedRound+1, manifest.Version)
-			}
+			member.excludedRounds = nil
+		case isBlocked:
+			c.countExclusion(member, manifest.Version, "blocked")
+		case member.isAlwaysEligible, hasSeenRound && isOnTime[id]:
+			c.countExclusion(member, manifest.Version, "on time")
+		case hasSeenRound && record.closedBefore.Before(record.targetTime):
+			c.countExclusion(member, manifest.Version, "closed early")
 		}
+	}
+}
+
+// countExclusion requires c.mutex.
+func (c *Checker) countExclusion(member *memberRecord, round uint32, cause string) {
+	if member.excludedRounds = append(member.excludedRounds, fmt.Sprintf("%d (%s)", round, cause)); len(member.excludedRounds) == inclusionWindow {
+		c.addViolation(Inclusion, "member %d was not saved since round %d, although it was live or blocked by the cluster in rounds %s",
+			member.ID, member.lastSavedRound, strings.Join(member.excludedRounds, ", "))
 	}
 }
 

@@ -53,6 +53,50 @@ func TestCheckerReportsAMemberThatTheClusterBlocks(t *testing.T) {
 	}
 }
 
+func TestCheckerJudgesAnAgentByItsTasksAndDeltas(t *testing.T) {
+	const lateTime = testTarget + time.Millisecond
+	for name, test := range map[string]struct {
+		hasTask, hasDelta      bool
+		deltaTime, closingTime time.Duration
+		expected               []Guarantee
+	}{
+		"deltas before the target":       {true, true, 0, lateTime, []Guarantee{Inclusion}},
+		"rounds close before the target": {true, true, 0, 0, []Guarantee{Inclusion}},
+		"deltas after the target":        {true, true, lateTime, 0, nil},
+		"no delta yet":                   {true, false, 0, 0, nil},
+		"no tasks":                       {false, false, 0, 0, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newTestHistory(t)
+			h.members[5].IsHonest = false
+			for round := uint32(1); round <= inclusionWindow; round++ {
+				require.Empty(t, h.listViolatedGuarantees())
+				if test.hasTask {
+					h.RecordTask(5, round)
+				}
+				if h.time = h.time.Add(test.deltaTime); test.hasDelta {
+					h.RecordDelta(5, round)
+				}
+				h.time = h.time.Add(test.closingTime)
+				h.publishUpdates(h.saveUpdates(1, 2, 3)...)
+			}
+			require.Equal(t, test.expected, h.listViolatedGuarantees())
+		})
+	}
+}
+
+func TestCheckerCountsSavedMembersForSafety(t *testing.T) {
+	for memberCount, expected := range map[int][]Guarantee{testMemberCount - 1: {RoundClose}, testMemberCount: nil, testMemberCount + 1: {RoundClose}} {
+		h := newTestHistory(t)
+		h.publishUpdates(h.saveUpdates(1, 2, 3)...)
+		h.publishUpdates(h.saveUpdates(3, 4, 5)...)
+		descriptor := h.getRound(3).descriptor
+		descriptor.MemberCount, descriptor.RosterCount = memberCount, testMemberCount-1
+		h.publishUpdates(h.saveUpdates(1, 2, 3)...)
+		require.Equal(t, expected, h.listViolatedGuarantees(), "member_count %d", memberCount)
+	}
+}
+
 func TestCheckerAcceptsOnlyTheDocumentedWeights(t *testing.T) {
 	limit, restore := protocol.EventWeightLimited, protocol.EventWeightRestored
 	// One round with full weights follows each event but the last. Member 1 has weight in the round after the last event.

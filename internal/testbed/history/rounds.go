@@ -30,6 +30,9 @@ type roundRecord struct {
 	readers map[uint32]bool
 	// hasAttempted holds the members that were able to train for the round.
 	hasAttempted map[uint32]bool
+	// hasTask and deltaTimes hold the agents that have issued a task and confirmed a delta for the round.
+	hasTask    map[uint32]bool
+	deltaTimes map[uint32]time.Time
 	// absentMembers may have left the roster of the round while it was open.
 	absentMembers map[uint32]bool
 	// referenceWeight is the result of checkWeights.
@@ -40,7 +43,10 @@ type roundRecord struct {
 func (c *Checker) getRound(round uint32) *roundRecord {
 	record := c.rounds[round]
 	if record == nil {
-		record = &roundRecord{submissions: map[digest.Digest]*Submission{}, readers: map[uint32]bool{}, hasAttempted: map[uint32]bool{}, absentMembers: map[uint32]bool{}}
+		record = &roundRecord{
+			submissions: map[digest.Digest]*Submission{}, readers: map[uint32]bool{}, hasAttempted: map[uint32]bool{},
+			hasTask: map[uint32]bool{}, deltaTimes: map[uint32]time.Time{}, absentMembers: map[uint32]bool{},
+		}
 		c.rounds[round] = record
 	}
 	return record
@@ -152,6 +158,16 @@ func (c *Checker) countRecentMembers(round uint32) (count int) {
 	return count
 }
 
+// countSavedMembers returns the number of members that have been saved. They count for safety, also while they are away.
+func (c *Checker) countSavedMembers() (count int) {
+	for _, member := range c.members {
+		if member.lastSavedRound > 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // checkRoundClose verifies that the round closed at its quorum or at its deadline. It requires c.mutex.
 func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 	round, savedCount := manifest.Version, len(manifest.Updates)
@@ -167,6 +183,11 @@ func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 	}
 	if descriptor.Plan != manifest.Plan {
 		c.addViolation(WeightedSum, "version %d has plan %+v, but its descriptor had %+v", round, manifest.Plan, descriptor.Plan)
+	}
+	memberCount := max(descriptor.MemberCount, descriptor.RosterCount)
+	if least := c.countSavedMembers(); memberCount < least || memberCount > len(c.members) {
+		c.addViolation(RoundClose, "round %d counts %d members, expected from the %d that were ever saved to the %d that are registered",
+			round, memberCount, least, len(c.members))
 	}
 	presentCount := cmp.Or(descriptor.PresentCount, descriptor.RosterCount)
 	if least := recentCount - (len(c.members) - descriptor.RosterCount); presentCount < least || presentCount > descriptor.RosterCount {
@@ -184,7 +205,7 @@ func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 	})
 	if absentCount := len(record.absentMembers); absentCount > 0 {
 		quorumCount = ((presentCount-absentCount)*c.config.QuorumPercent + 99) / 100
-		if savedCount == 0 && descriptor.RosterCount-absentCount < descriptor.MinimumUpdates { // The next shift needs a new roster.
+		if savedCount == 0 && descriptor.RosterCount-absentCount < c.computeMinimumUpdates(descriptor) { // The next shift needs a new roster.
 			quorumCount = 0
 		}
 	}

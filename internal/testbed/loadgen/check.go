@@ -14,6 +14,7 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/weights"
+	"sparsemerge/internal/learning/recipe"
 	"sparsemerge/internal/testbed/history"
 )
 
@@ -74,6 +75,19 @@ func (w *Workload) checkVersion(ctx context.Context, version uint32, isMeasured 
 	}
 	w.checkedVersion.Store(version)
 	return nil
+}
+
+// getPlan returns the plan of a round that is open or published.
+func (w *Workload) getPlan(ctx context.Context, round uint32) (recipe.Plan, error) {
+	view, err := w.operator.Client.GetView(ctx, "")
+	if err != nil {
+		return recipe.Plan{}, err
+	}
+	if view.Round != nil && view.Round.Round == round {
+		return view.Round.Plan, nil
+	}
+	manifest, _, err := w.operator.Client.GetManifest(ctx, w.Run, round)
+	return manifest.Plan, err
 }
 
 // readWeightLimits passes the new records of the audit log to the checker. Screening limits the agents, whose deltas are noise.

@@ -172,6 +172,9 @@ func (t *Trainer) runTask(ctx context.Context, previousID string) (string, error
 	}
 	task, err := t.client.GetTask(ctx, previousID)
 	receiveTime, config := time.Now(), t.workload.config
+	if err == nil && task != nil && task.State != agent.TaskFinished {
+		t.workload.Checker.RecordTask(t.member, task.Round)
+	}
 	switch {
 	case err != nil:
 		return "", err
@@ -220,6 +223,7 @@ func (t *Trainer) runTask(ctx context.Context, previousID string) (string, error
 		return "", err
 	}
 	t.isConfirmed = true
+	t.workload.Checker.RecordDelta(t.member, task.Round)
 	return task.ID, nil
 }
 
@@ -319,6 +323,15 @@ func (t *Trainer) checkLedger(ctx context.Context, state agent.Ledger, task *age
 		}
 		plans[index] = manifest.Plan
 	}
+	for index, record := range state.Records { // The expected decay is the round's, whatever the agent has declared.
+		if record.Event == agent.EventSelected && record.Round > t.selectedRound {
+			plan, err := w.getPlan(ctx, record.Round)
+			if err != nil {
+				return err
+			}
+			state.Records[index].Decay = plan.Decay
+		}
+	}
 	for index, accepted := range acceptedTasks {
 		t.addDelta(&accepted, plans[index], state.Records)
 	}
@@ -344,8 +357,7 @@ func (t *Trainer) addDelta(task *agent.Task, plan recipe.Plan, records []agent.L
 	t.ledger.AddDelta(plan, scaleLevels(t.generateLevels(task)))
 }
 
-// replayUpdates applies the saves and selections of records that the ledger lacks. The round of a selection can still be
-// open and have no manifest, so its decay is the declared one.
+// replayUpdates applies the saves and selections of records that the ledger lacks.
 func (t *Trainer) replayUpdates(records []agent.LedgerRecord) {
 	t.ledger.OutboxRound = 0
 	for _, record := range records {
