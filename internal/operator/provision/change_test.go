@@ -46,7 +46,7 @@ func TestReplacedCoordinatorPassesOnItsLinkSpeed(t *testing.T) {
 	require.NoError(t, err)
 	cluster, err = provision.LoadCluster(directory)
 	require.NoError(t, err)
-	require.EqualValues(t, 100, cluster.Coordinators[0].LinkMbit)
+	require.InDelta(t, 100, cluster.Coordinators[0].LinkMbit, 0)
 }
 
 func TestRenewalWritesNoOutdatedNodeConfiguration(t *testing.T) {
