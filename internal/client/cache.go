@@ -30,6 +30,7 @@ func (d *download) openFromCache() bool {
 	message := newRequest(protocol.RouteCacheBlob, d.expected.Digest)
 	message.offset, message.isDownload, message.isForCache = d.message.offset, true, true
 	message.untrustedTimeout = cacheHeaderTimeout + d.client.getExtraStallTime()
+	var goneAddresses []string
 	for d.ctx.Err() == nil {
 		index := slices.IndexFunc(d.caches, func(address string) bool { return !d.client.hasFasterCache(address, d.caches) })
 		if index < 0 {
@@ -43,14 +44,17 @@ func (d *download) openFromCache() bool {
 		body, err := d.client.sendRequest(d.ctx, address, cacheStallTimeout<<min(d.cacheAttemptCount, 2)+d.client.getExtraStallTime(), message)
 		if d.cacheAttemptCount++; err == nil {
 			d.address, d.body, d.isFromCache = address, body, true
+			for _, refusing := range goneAddresses { // All caches ask the same coordinators, so those answers were false.
+				d.client.cache.recordTransfer(refusing, false)
+			}
 			return true
 		}
 		isGone := protocol.GetCode(err) == protocol.CodeGone
 		if isGone || errors.Is(err, errHeaderTimeout) {
 			d.client.recordTransfer(transferPath{address: address, isHeaderDelay: true}, transfer{duration: max(0, time.Since(startTime)-roundTripAllowance)})
 		}
-		if isGone { // The other caches would ask the same coordinators.
-			d.caches = nil
+		if isGone {
+			goneAddresses = append(goneAddresses, address)
 		} else if d.ctx.Err() == nil {
 			d.client.cache.recordTransfer(address, false)
 		}

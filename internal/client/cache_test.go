@@ -253,3 +253,34 @@ func TestOnlyTheCacheWhosePartWasWrongStaysSuspended(t *testing.T) {
 		require.False(t, member.IsCacheSuspended(addresses[1-faultyIndex]))
 	}
 }
+
+func TestFalseGoneCountsAsAFailureOfThatCacheAlone(t *testing.T) {
+	t.Parallel()
+	content, manifest := createDelta()
+	for _, isGoneEverywhere := range []bool{false, true} {
+		var addresses []string
+		var cacheHTTP *http.Client
+		var requestCounts [2]atomic.Int64
+		for index := range 2 {
+			cache := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Path == protocol.RouteCacheIndex.FormatPath() {
+					return
+				}
+				if requestCounts[index].Add(1); index == 0 || isGoneEverywhere {
+					writeRefusal(writer, protocol.CodeGone)
+				} else {
+					http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
+				}
+			}))
+			t.Cleanup(cache.Close)
+			addresses, cacheHTTP = append(addresses, cache.Listener.Addr().String()), cache.Client()
+		}
+		member := startWithCache(t, content, cacheHTTP, addresses...)
+		for range 2 {
+			_, err := readDelta(t, member, manifest, len(content))
+			require.NoError(t, err)
+		}
+		require.Equal(t, isGoneEverywhere, requestCounts[0].Load() == 2)
+		require.EqualValues(t, 2, requestCounts[1].Load())
+	}
+}

@@ -78,7 +78,7 @@ func (o *cacheOrigin) assignCaches(view protocol.View, linkMbit float64) []strin
 	if !isCached {
 		return nil
 	}
-	return mergepool.AssignCaches(o.pool.ListCaches(), view.Member.ID, demandMbit, float64(len(o.listCoordinators()))*linkMbit/2)
+	return mergepool.AssignCaches(mergepool.LimitLinks(o.pool.ListCaches(), linkMbit), view.Member.ID, demandMbit, float64(len(o.listCoordinators()))*linkMbit/2)
 }
 
 // limitDownload gives the members half of the link while there are rounds and caches. By their number of connections, they

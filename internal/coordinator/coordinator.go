@@ -128,6 +128,7 @@ func openCoordinator(settings Config) (c *coordinator, err error) {
 	c.pool = mergepool.NewPool(mergepool.PoolConfig{
 		Client: c.newHTTPClient(identity.RoleAggregator), SelfAddress: c.Node.Address, Logger: c.Logger,
 		ReadPayload: c.payloads.readPayload, ProbeAggregator: c.probeAggregator, Worker: c.worker, IsLeader: c.node.IsLeader,
+		FindExclusion: c.machine.findExclusion,
 	})
 	c.stores = c.newStoreSupervisor()
 	c.runs = &runSupervisor{
@@ -162,6 +163,7 @@ func (c *coordinator) listTasks() []task {
 		{name: "count refusals", step: c.refusals.flushCounts},
 		newMembershipTask(c.machine, c.peers),
 		c.newStoreTask(),
+		{name: "record exclusions", step: c.recordExclusions, followsProgress: true},
 		{name: "request signing key", step: c.keys.requestSigningKey, followsProgress: true},
 		{name: "supervise runs", step: c.runs.superviseRuns, followsProgress: true},
 		{name: "record selection", isLeaderOnly: true, step: c.results.recordSelections, followsProgress: true, events: c.machine.evaluations},

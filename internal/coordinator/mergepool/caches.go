@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"sparsemerge/internal/learning/statistics"
 )
 
 // assignedCacheCount lets a member continue on a cache when one of three regions is lost.
@@ -17,6 +19,31 @@ type Cache struct {
 	KeyRevision   string
 	HeartbeatTime time.Time
 	IsHealthy     bool
+}
+
+// maximumLinkRatio bounds the speed that a cache may announce, in multiples of the median.
+const maximumLinkRatio = 3
+
+// LimitLinks returns caches with plausible values of LinkMbit, which the untrusted aggregators announce. None of several counts for
+// more than the others together, or than maximumLinkRatio times the median. trustedMbit is the least limit, so that a false low
+// value does not devalue the others.
+func LimitLinks(caches []Cache, trustedMbit float64) []Cache {
+	speeds := make([]float64, len(caches))
+	for index, cache := range caches {
+		speeds[index] = cache.LinkMbit
+	}
+	if len(speeds) < 2 {
+		return caches
+	}
+	limit, otherMbit := maximumLinkRatio*statistics.ComputeMedian(speeds), 0.0
+	for _, speed := range speeds[:len(speeds)-1] { // ComputeMedian has sorted them, and only the fastest can exceed the others.
+		otherMbit += speed
+	}
+	caches = slices.Clone(caches)
+	for index := range caches {
+		caches[index].LinkMbit = min(caches[index].LinkMbit, max(trustedMbit, min(limit, otherMbit)))
+	}
+	return caches
 }
 
 // AssignCaches returns the addresses from which a member downloads, in the order of preference, or none if it must use the

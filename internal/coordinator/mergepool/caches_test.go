@@ -56,3 +56,18 @@ func TestCoordinatorsServeOnlyWhatTheCachesCannot(t *testing.T) {
 	}
 	require.Equal(t, map[string]int{"": 400}, countMembers(nil, 400, 0))
 }
+
+func TestFalseLinkSpeedMovesFewMembers(t *testing.T) {
+	for _, cacheCount := range []int{2, 3, 5, 27} {
+		for _, falseMbit := range []float64{1e-9, 1e4, 1e308} {
+			caches := createCaches(cacheCount)
+			caches[1].LinkMbit = falseMbit
+			counts := countMembers(LimitLinks(caches, 1000), 400, 1000)
+			require.LessOrEqual(t, counts["1"], min(200, 400*maximumLinkRatio/cacheCount)+2, "%d caches, %g Mbit/s", cacheCount, falseMbit)
+			require.Zero(t, counts[""], "%d caches, %g Mbit/s", cacheCount, falseMbit)
+		}
+	}
+	honest := createCaches(5)
+	honest[0].LinkMbit, honest[1].LinkMbit = 2500, 100
+	require.Equal(t, honest, LimitLinks(honest, 100))
+}

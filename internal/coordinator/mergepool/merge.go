@@ -186,19 +186,27 @@ func (m *merge) reassignPartitions(sessions []*session, now time.Time) {
 
 var decodingBuffers = sync.Pool{New: func() any { return new([codec.MaximumPartitionLength]int32) }}
 
+// decodeSums returns a prefix of buffer, or nil for a frame without entries.
+func (m *merge) decodeSums(frame shard.Frame, buffer []int32) (sums []int32, statistics codec.SumStatistics, _ error) {
+	if len(frame.Content) == 0 {
+		return nil, statistics, nil
+	}
+	sums = buffer[:m.partitioning.GetPartitionLength(frame.Partition)]
+	if err := codec.DecodeBlock(sums, frame.Content); err != nil {
+		return nil, statistics, fmt.Errorf("sums of partition %d: %w", frame.Partition, err)
+	}
+	return sums, m.partitioning.MeasurePartition(frame.Partition, sums), nil
+}
+
 // acceptSums takes the sums of a partition that is missing.
 func (m *merge) acceptSums(s *session, frame shard.Frame) error {
-	result := partitionResult{entryCount: frame.Count, session: s}
-	var sums []int32
-	if len(frame.Content) > 0 {
-		buffer := decodingBuffers.Get().(*[codec.MaximumPartitionLength]int32)
-		defer decodingBuffers.Put(buffer)
-		sums = buffer[:m.partitioning.GetPartitionLength(frame.Partition)]
-		if err := codec.DecodeBlock(sums, frame.Content); err != nil {
-			return fmt.Errorf("sums of partition %d: %w", frame.Partition, err)
-		}
-		result.SumStatistics = m.partitioning.MeasurePartition(frame.Partition, sums)
+	buffer := decodingBuffers.Get().(*[codec.MaximumPartitionLength]int32)
+	defer decodingBuffers.Put(buffer)
+	sums, statistics, err := m.decodeSums(frame, buffer[:])
+	if err != nil {
+		return err
 	}
+	result := partitionResult{SumStatistics: statistics, entryCount: frame.Count, session: s}
 	m.mutex.Lock()
 	if !m.isMissing[frame.Partition] || !slices.Contains(m.sessions, s) {
 		m.mutex.Unlock()
@@ -295,16 +303,4 @@ func (m *merge) startNextPass() (isFinal bool) {
 	m.isMissing = slices.Repeat([]bool{true}, len(m.results))
 	m.startSession(&session{partitions: listIntegers(len(m.results)), startTime: time.Now(), isFinal: true})
 	return true
-}
-
-func (m *merge) excludeWrongAggregators() {
-	isWrong := map[worker]bool{{}: true}
-	for partition, results := range m.results {
-		for _, result := range results {
-			if sender := result.session.worker; result.Checksum != m.getLastResult(partition).Checksum && !isWrong[sender] {
-				isWrong[sender] = true
-				m.pool.excludeAggregator(result.session, "it returned wrong sums for "+m.jobID)
-			}
-		}
-	}
 }

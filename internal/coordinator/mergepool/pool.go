@@ -58,7 +58,9 @@ type PoolConfig struct {
 	IsLeader func() bool
 	// ProbeAggregator returns nil if the certificate with the given name answers at address. Without it, a heartbeat suffices for health.
 	ProbeAggregator func(name, address string) error
-	Logger          *slog.Logger
+	// FindExclusion returns the replicated exclusion of the aggregator with the given name, or a zero one. It may be nil.
+	FindExclusion func(name string) shard.Exclusion
+	Logger        *slog.Logger
 }
 
 // Pool merges jobs on the live aggregators, or in this process if there is none.
@@ -99,6 +101,9 @@ func (p *Pool) RecordHeartbeat(message shard.Heartbeat, certificate *x509.Certif
 		return err
 	}
 	name := certificate.Subject.CommonName
+	if p.config.FindExclusion != nil {
+		p.registry.applyExclusion(name, p.config.FindExclusion(name), false)
+	}
 	isProbeDue, err := p.registry.recordHeartbeat(certificate, message, p.timeouts.liveness)
 	if isProbeDue {
 		go func() { p.registry.recordProbe(name, message, p.config.ProbeAggregator(name, message.Address)) }()
@@ -188,11 +193,6 @@ func (p *Pool) readVerifiedUpdates(ctx context.Context, partitioning *codec.Part
 		}
 	}
 	return updates, nil
-}
-
-func (p *Pool) excludeAggregator(excluded *session, reason string) {
-	p.config.Logger.Error("aggregator excluded", "aggregator", excluded.address, "name", excluded.name, "reason", reason)
-	p.registry.excludeAggregator(excluded.worker, excluded.startTime, reason)
 }
 
 func (p *Pool) recordSpeed(measured worker, isLate, isOvertaken bool) {

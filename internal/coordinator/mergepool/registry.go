@@ -11,15 +11,11 @@ import (
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/format/shard"
-	"sparsemerge/internal/platform/identity"
 )
 
 const (
 	// retentionPeriod is how long a silent aggregator is remembered.
 	retentionPeriod = 10 * time.Minute
-	// exclusionPeriod is how long an aggregator that returned wrong sums receives no partitions, unless the operator
-	// gives it a new certificate.
-	exclusionPeriod = time.Hour
 	// An aggregator gets no partitions for initialBackoff once its replacements have overtaken it, or it fails a second merge.
 	// Each further late merge doubles that time, up to maximumLateCount, and each punctual one halves it.
 	initialBackoff   = 15 * time.Second
@@ -46,10 +42,11 @@ type aggregatorRecord struct {
 	heartbeat     shard.Heartbeat
 	validityStart int64
 	lastHeartbeat time.Time
-	// faultTime is the start of the session for which it is excluded.
-	faultTime, excludedUntil time.Time
-	exclusionReason          string
-	lateCount                int
+	// exclusion is the latest one, and excludedUntil its end on the monotonic clock. isSuspected holds while a store may be the cause.
+	exclusion     shard.Exclusion
+	excludedUntil time.Time
+	isSuspected   bool
+	lateCount     int
 	// restartTime is that of the last restart that has ended a backoff.
 	backoffEnd, restartTime time.Time
 	// connectionProblem says why this coordinator cannot reach an aggregator whose heartbeats arrive.
@@ -61,8 +58,8 @@ type aggregatorRecord struct {
 
 // getProblem returns why the aggregator is unusable, or "".
 func (r aggregatorRecord) getProblem(timeout time.Duration) string {
-	if time.Now().Before(r.excludedUntil) {
-		return fmt.Sprintf("excluded for another %s: %s; check the machine, then run `sparsemerge cluster renew` and restart it with its new certificate", time.Until(r.excludedUntil).Round(time.Second), r.exclusionReason)
+	if r.isExcluded() {
+		return fmt.Sprintf("excluded for another %s: %s; check the machine, then run `sparsemerge cluster renew` and restart it with its new certificate", time.Until(r.excludedUntil).Round(time.Second), r.exclusion.Reason)
 	}
 	if silence := time.Since(r.lastHeartbeat); silence > timeout {
 		return fmt.Sprintf("no heartbeat for %s", silence.Round(time.Second))
@@ -81,12 +78,7 @@ func (r *registry) recordHeartbeat(certificate *x509.Certificate, message shard.
 	if message.Address > record.heartbeat.Address && time.Since(record.lastHeartbeat) <= timeout {
 		return false, fmt.Errorf("%s already runs at %.300s; stop that process, or give this one its own certificate", name, record.heartbeat.Address)
 	}
-	if start := certificate.NotBefore.Unix(); start > record.validityStart {
-		record.validityStart = start
-		if issueTime := certificate.NotBefore.Add(identity.ClockTolerance); !issueTime.Before(record.faultTime.Truncate(time.Second)) {
-			record.excludedUntil = time.Time{}
-		}
-	}
+	record.validityStart = max(record.validityStart, certificate.NotBefore.Unix())
 	// A restart may have repaired or upgraded it, but must not end every backoff.
 	if record.heartbeat.Instance != message.Instance && record.lateCount > 0 && time.Since(record.restartTime) > exclusionPeriod {
 		record.lateCount, record.backoffEnd, record.restartTime = 0, time.Time{}, time.Now()
@@ -122,15 +114,6 @@ func (r *registry) requestProbe(name string) {
 	if record, found := r.records[name]; found {
 		record.needsProbe = true
 		r.records[name] = record
-	}
-}
-
-func (r *registry) excludeAggregator(excluded worker, faultTime time.Time, reason string) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if record := r.records[excluded.name]; record.validityStart == excluded.validityStart {
-		record.faultTime, record.excludedUntil, record.exclusionReason = faultTime, time.Now().Add(exclusionPeriod), reason
-		r.records[excluded.name] = record
 	}
 }
 

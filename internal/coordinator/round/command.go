@@ -63,6 +63,7 @@ type Command struct {
 	RecordStateMark    *RecordStateMark    `json:"record_state_mark,omitempty"`
 	RecordSelection    *RecordSelection    `json:"record_selection,omitempty"`
 	SetStores          *SetStores          `json:"set_stores,omitempty"`
+	ExcludeAggregator  *ExcludeAggregator  `json:"exclude_aggregator,omitempty"`
 }
 
 // Result is the answer to a command.
@@ -131,6 +132,7 @@ func (c *Command) getOperation() operation {
 		{c.RecordStateMark != nil, c.RecordStateMark},
 		{c.RecordSelection != nil, c.RecordSelection},
 		{c.SetStores != nil, c.SetStores},
+		{c.ExcludeAggregator != nil, c.ExcludeAggregator},
 	} {
 		if candidate.isSet {
 			return candidate.operation

@@ -11,6 +11,7 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/format/shard"
 )
 
 // State is the whole replicated state. Callers read its fields, and change them only through Apply.
@@ -29,6 +30,8 @@ type State struct {
 	IsKeyRotationDue bool       `json:"is_key_rotation_due,omitzero"`
 	// Stores lists the processes that keep the payloads.
 	Stores placement.Directory `json:"stores,omitzero"`
+	// AggregatorExclusions has the latest exclusion of each aggregator, by the name of its certificate.
+	AggregatorExclusions map[string]shard.Exclusion `json:"aggregator_exclusions,omitempty"`
 
 	membersByKey  map[string]*Member
 	membersByName map[string]*Member
