@@ -4,6 +4,6 @@
 
 **Cause.** The registry compared with the newest certificate that it had seen.
 
-**Fix.** The certificate must have been issued since the wrong session began. A new leader still tries the aggregator once; sharing exclusions would need replicated state.
+**Fix.** The certificate must have been issued since the wrong session began.
 
 **Test.** `TestOnlyANewerCertificateEndsAnExclusion`.

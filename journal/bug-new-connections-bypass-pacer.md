@@ -5,6 +5,6 @@
 - **Cause:** each connection could write 8 KiB without waiting, so the [pacer's](pacing.md) debt had no bound. An abandoned large write kept its reservation too.
 - **Fix:** a member's connections share an account: 32 KiB per turn without waiting, and one waiting write. Keys are hashed to 1,024 accounts.
   Writes before the client is identified never wait, because it may be a server, and count only up to a quarter of the rate. The longest round is now 1.4 s.
-- **Limits:** the debt's bound is 48 KiB per account, so many keys can still reach 48 MiB (calculated). Members that share an account share its turn. Aggregators have no account.
+- **Limits:** [many keys](bug-many-members-starve-pacer.md) needed a third fix. Members that share an account share its turn. Aggregators have no account.
   Handshakes above their quarter can exceed `link_mbit`.
 - **Test:** `TestNewConnectionsOfOneMemberDelayOthersOnlyBriefly`; `TestResponsesToMembersAndToNodesArePaced` covers the identification.

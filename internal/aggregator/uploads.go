@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"time"
 
 	"sparsemerge/internal/client"
@@ -28,9 +29,9 @@ type uploadHandler struct {
 }
 
 func (h *uploadHandler) serveUpdate(writer http.ResponseWriter, request *http.Request) error {
-	var run protocol.RunID
-	if err := run.UnmarshalText([]byte(request.PathValue("run"))); err != nil {
-		return protocol.NewRefusal(protocol.CodeMalformed, "%v", err)
+	run := request.PathValue("run")
+	if new(protocol.RunID).UnmarshalText([]byte(run)) != nil { // A coordinator refuses and logs it. The quotation marks keep ".." a segment.
+		run = url.PathEscape(fmt.Sprintf("'%.40s'", run))
 	}
 	receipt, err := h.intake.ReceiveUpdate(writer, request, func(ctx context.Context, upload placement.Upload) (placement.Admission, error) {
 		return h.admitUpload(ctx, run, upload)
@@ -44,7 +45,7 @@ func (h *uploadHandler) serveUpdate(writer http.ResponseWriter, request *http.Re
 }
 
 // admitUpload asks the nearest coordinator that answers.
-func (h *uploadHandler) admitUpload(ctx context.Context, run protocol.RunID, upload placement.Upload) (admission placement.Admission, err error) {
+func (h *uploadHandler) admitUpload(ctx context.Context, run string, upload placement.Upload) (admission placement.Admission, err error) {
 	for start := time.Now(); ; {
 		for _, address := range h.coordinators.listNearestFirst() {
 			attemptContext, cancel := context.WithCancel(ctx)

@@ -14,8 +14,8 @@ import (
 
 const storePassCount = 3
 
-// AdmitUpload asks the coordinator at address, once, about an upload that a store is receiving.
-func (c *Client) AdmitUpload(ctx context.Context, address string, run protocol.RunID, upload placement.Upload) (placement.Admission, error) {
+// AdmitUpload asks the coordinator at address, once, about an upload that a store is receiving. run is a path segment.
+func (c *Client) AdmitUpload(ctx context.Context, address, run string, upload placement.Upload) (placement.Admission, error) {
 	return callJSON[placement.Admission](ctx, c.SelectReplica(address, 1), newRequest(placement.RouteAdmitUpload, run), upload)
 }
 

@@ -6,7 +6,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"slices"
-	"time"
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/placement"
@@ -17,7 +16,7 @@ import (
 )
 
 // uploadAccess needs no barrier, because a receipt is final whichever replica's committed state it comes from.
-var uploadAccess = access{roles: []identity.Role{identity.RoleMember}, skipsBarrier: true}
+var uploadAccess = access{roles: []identity.Role{identity.RoleMember}, skipsBarrier: true, logsRefusals: true}
 
 // admissionService decides the uploads that the stores receive.
 type admissionService struct {
@@ -63,7 +62,7 @@ func (s *admissionService) handleAdmission(call *apiCall) (any, error) {
 		return s.admitUpload(call.request.Context(), call, upload)
 	})
 	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal && refusal != errInvalidCertificate {
-		s.authorizer.countAccessRefusal(refusal.Code)
+		s.authorizer.countAccessRefusal(memberCall, refusal.Code)
 		return placement.Admission{Refusal: refusal}, nil
 	}
 	return answer, err
@@ -73,7 +72,9 @@ func (s *admissionService) handleAdmission(call *apiCall) (any, error) {
 func (s *admissionService) admitUpload(ctx context.Context, call *apiCall, upload placement.Upload) (answer placement.Admission, err error) {
 	a := &admission{service: s, call: call, upload: upload, run: call.run}
 	if upload.Digest.IsZero() && upload.Refusal == nil { // In later steps the upload holds a slot that all members share.
-		time.Sleep(s.refusals.getUploadDelay(call.member))
+		if err := s.refusals.waitForUploadDelay(call); err != nil {
+			return answer, err
+		}
 	}
 	var outcome protocol.Outcome
 	if err = a.parseHeader(); err == nil && upload.Digest.IsZero() {
@@ -90,7 +91,7 @@ func (s *admissionService) admitUpload(ctx context.Context, call *apiCall, uploa
 		outcome, err = a.decideUpdate(ctx)
 	}
 	if err != nil && !a.isDeferred {
-		err = s.refusals.logRefusal(ctx, round.LogRefusal{Run: a.run, Round: a.header.Round, Member: call.member}, err)
+		err = s.refusals.logRefusal(ctx, call, a.header.Round, err)
 	}
 	if err != nil || outcome == "" {
 		return answer, err

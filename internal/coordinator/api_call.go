@@ -27,6 +27,8 @@ type apiCall struct {
 	// run is the id in the request's path, or zero.
 	run         protocol.RunID
 	barrierTime time.Duration
+	// isRefusalLogged is true once the request's refusal is recorded or counted.
+	isRefusalLogged bool
 }
 
 func (a *apiCall) writeJSON(status int, value any) {

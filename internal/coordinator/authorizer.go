@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,8 @@ type access struct {
 	skipsBarrier bool
 	// ignoresState serves the route also before the state is upgraded.
 	ignoresState bool
+	// logsRefusals gives an audit record to a known member that is revoked, outside the run, or names a malformed run.
+	logsRefusals bool
 }
 
 // authorizer admits a request to its route's handler, and writes the response.
@@ -112,14 +115,22 @@ func (a *authorizer) authorizeAndServe(call *apiCall, rule access, serve handler
 		}
 	}
 	if needsRoster {
-		if err := a.authenticateMember(call); err != nil {
-			return nil, err
+		accessError := a.authenticateMember(call)
+		// An update for a restored run is not its member's fault.
+		if accessError != nil && (!rule.logsRefusals || call.member == noMember || protocol.GetCode(accessError) == protocol.CodeNotFound) {
+			return nil, accessError
 		}
 		release, err := a.members.beginRequest(call.member)
 		if err != nil {
 			return nil, err
 		}
 		defer release()
+		if cause := cmp.Or(accessError, pathError); cause != nil && rule.logsRefusals {
+			if err := a.refusals.waitForUploadDelay(call); err != nil {
+				return nil, err
+			}
+			return nil, a.refusals.logRefusal(ctx, call, 0, cause)
+		}
 		call.request = call.request.WithContext(context.WithValue(ctx, memberKeyContextKey{}, call.peer.MemberKey))
 	}
 	if pathError != nil && call.peer.Role != identity.RoleAggregator { // handleAdmission returns it as the member's refusal.
@@ -133,16 +144,16 @@ func (a *authorizer) writeRefusal(call *apiCall, err error) {
 	refusal := protocol.ConvertToRefusal(err)
 	// Behind a load balancer, only a new connection leads to another replica.
 	needsOtherReplica := a.Node.MemberAddress != "" && call.peer.Role == identity.RoleMember && !protocol.IsConclusive(refusal) && refusal.RetrySeconds == 0
-	if a.countAccessRefusal(refusal.Code) || needsOtherReplica {
+	if a.countAccessRefusal(call, refusal.Code) || needsOtherReplica {
 		call.response.Header().Set("Connection", "close")
 	}
 	call.writeJSON(refusal.Code.GetHTTPStatus(), refusal)
 }
 
 // countAccessRefusal counts a refusal of the caller's identity, and reports whether code is one.
-func (a *authorizer) countAccessRefusal(code protocol.Code) bool {
+func (a *authorizer) countAccessRefusal(call *apiCall, code protocol.Code) bool {
 	isAccessRefusal := slices.Contains([]protocol.Code{protocol.CodeUnauthenticated, protocol.CodeRevoked, protocol.CodeForbidden, protocol.CodeBadInvitation}, code)
-	if isAccessRefusal {
+	if isAccessRefusal && !call.isRefusalLogged {
 		a.refusals.addRefusal(code)
 	}
 	return isAccessRefusal
@@ -158,26 +169,26 @@ func (a *authorizer) requireLease(serve handler) handler {
 	}
 }
 
-// authenticateMember sets call.member, if the member may use the run in the request's path.
+// authenticateMember sets call.member for a known key. It refuses a member that may not use the run in the request's path.
 func (a *authorizer) authenticateMember(call *apiCall) (err error) {
 	a.log.machine.readState(func(state *round.State) {
 		var member *round.Member
-		if member, err = findMember(state, call); err == nil {
+		if member, err = findMember(state, call); member != nil {
 			call.member = member.ID
-			err = checkRunAccess(state, call)
+			err = cmp.Or(err, checkRunAccess(state, call))
 		}
 	})
 	return err
 }
 
-// findMember returns the member that holds the key of the connection.
+// findMember returns the member that holds the key of the connection, also with the refusal of a revoked one.
 func findMember(state *round.State, call *apiCall) (*round.Member, error) {
 	member := state.FindMemberByKey(call.peer.MemberKey)
 	if member == nil {
 		return nil, protocol.NewRefusal(protocol.CodeUnauthenticated, "this key is not enrolled; join with an invitation from the operator")
 	}
 	if member.State == protocol.MemberRevoked {
-		return nil, protocol.NewRefusal(protocol.CodeRevoked, "the operator has revoked member %q", member.Name)
+		return member, protocol.NewRefusal(protocol.CodeRevoked, "the operator has revoked member %q", member.Name)
 	}
 	return member, nil
 }

@@ -66,7 +66,11 @@ func (f *fixture) connectMember(key ed25519.PrivateKey, wrapTransport func(http.
 
 // startRun starts three coordinators and two aggregators, and a run from zero weights.
 func startRun(t *testing.T, memberCount int, adjust func(*protocol.RunSettings)) *fixture {
-	f := &fixture{T: t, cluster: clustertest.StartCluster(t, 3, 2)}
+	return startRunOnCluster(t, clustertest.StartCluster(t, 3, 2), memberCount, adjust)
+}
+
+func startRunOnCluster(t *testing.T, cluster *localcluster.Cluster, memberCount int, adjust func(*protocol.RunSettings)) *fixture {
+	f := &fixture{T: t, cluster: cluster}
 	var invitees []operator.Invitee
 	for index := range memberCount {
 		invitees = append(invitees, operator.Invitee{Name: fmt.Sprint("firm ", index), ContractCount: memberWeight})

@@ -1,15 +1,23 @@
 package coordinator_test
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"encoding/json"
+	"net/http"
 	"net/http/httptrace"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator/localcluster"
+	"sparsemerge/internal/operator/localcluster/clustertest"
+	"sparsemerge/internal/platform/identity"
 )
 
 func TestStaleReceiptOutlivesKeyRotation(t *testing.T) {
@@ -90,4 +98,55 @@ func TestEveryRefusalIsCommittedBeforeItsResponse(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(startTime), (totalCount-9)*time.Second, "beyond eight, a member adds one record per second")
 	f.submitUpdate(f.members[0].Client, f.signUpdate(f.members[0].key, f.createHeader(f.members[0], 1), 10, 1), protocol.OutcomeSaved)
 	require.GreaterOrEqual(t, time.Since(startTime), (totalCount-8)*time.Second, "the delay precedes the next upload, which has no shared slot yet")
+}
+
+func TestUpdatesThatAreRefusedBeforeTheirAdmissionHaveARecord(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.CreateClusterWithOptions(t, localcluster.Options{CoordinatorCount: 3, StoreCount: 1})
+	clustertest.StartNodes(t, cluster)
+	f := startRunOnCluster(t, cluster, 2, func(*protocol.RunSettings) {})
+	var updates [][]byte
+	for _, member := range f.members {
+		updates = append(updates, f.signUpdate(member.key, f.createHeader(member, 1), 10, 1))
+	}
+	require.NoError(t, cluster.Operator.Client.ChangeMember(f.getContext(), protocol.MemberChange{Name: "firm 1", Action: protocol.ActionRevoke}))
+	expectedCounts, recordCount := map[protocol.Code]uint64{}, 0
+	for role, node := range map[identity.Role]*localcluster.Node{identity.RoleCoordinator: cluster.Coordinators[0], identity.RoleAggregator: cluster.ListStores()[0]} {
+		for _, example := range []struct {
+			memberIndex int
+			run, level  string
+			expected    protocol.Code
+		}{
+			{1, f.run.String(), "2", protocol.CodeRevoked},
+			{0, "%2e%2e", "2", protocol.CodeMalformed},
+			{0, strings.Repeat("%2f", 3000), "2", protocol.CodeMalformed},
+			{0, f.run.String(), strings.Repeat("<", 5000), protocol.CodeForbidden},
+		} {
+			tlsConfig, err := identity.NewMemberTLS(f.members[example.memberIndex].key, cluster.Operator.Credentials.AuthorityDigest, role)
+			require.NoError(t, err)
+			address := "https://" + node.Address + protocol.RouteSubmitUpdate.FormatPath(example.run)
+			request, err := http.NewRequestWithContext(f.getContext(), http.MethodPost, address, bytes.NewReader(updates[example.memberIndex]))
+			require.NoError(t, err)
+			request.Header.Set(protocol.HeaderProtocol, example.level)
+			response, err := client.NewHTTPClient(tlsConfig, client.TransportOptions{}).Do(request)
+			require.NoError(t, err)
+			var refusal protocol.Refusal
+			require.NoError(t, json.NewDecoder(response.Body).Decode(&refusal))
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, example.expected, refusal.Code, "%s: %s", role, refusal.Message)
+
+			expectedCounts[example.expected]++
+			recordCount++
+			records := f.listAudit(protocol.EventRefused)
+			require.Len(t, records, recordCount, "%s: %s", role, refusal.Message)
+			require.Equal(t, example.expected, records[recordCount-1].Code)
+			require.EqualValues(t, example.memberIndex+1, records[recordCount-1].Member)
+		}
+	}
+	time.Sleep(2 * time.Second) // A refusal that is also counted would be flushed by now.
+	status, err := cluster.Operator.Client.GetStatus(f.getContext())
+	require.NoError(t, err)
+	for code, expected := range expectedCounts {
+		require.Equal(t, expected, status.Refusals[code], code)
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/wait"
 )
 
 // refusalLog commits refused updates, and collects between two flushes the refusals that get no record of their own.
@@ -78,11 +79,15 @@ func (r *refusalLog) chargeRecord(member uint32) {
 	r.recordTimes[member] = time.Now().Add(max(0, time.Until(r.recordTimes[member])) + delayedRecordInterval)
 }
 
-// getUploadDelay returns the time for which an upload of member must wait before its first step.
-func (r *refusalLog) getUploadDelay(member uint32) time.Duration {
+// waitForUploadDelay precedes the first step of an upload. It ends early if the sender disconnects.
+func (r *refusalLog) waitForUploadDelay(call *apiCall) error {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return max(0, time.Until(r.recordTimes[member]))
+	delay := time.Until(r.recordTimes[call.member])
+	r.mutex.Unlock()
+	if ctx := call.request.Context(); delay > 0 && !wait.SleepForDuration(ctx, delay) {
+		return ctx.Err()
+	}
+	return nil
 }
 
 // flushCounts replicates the counts. A crash loses those of the last second, and a retry may repeat some.
@@ -123,11 +128,13 @@ func (r *refusalLog) isRunErasedByRestore(id protocol.RunID) (isErased bool) {
 }
 
 // logRefusal commits the record of a refused update before the member learns of it, and returns the error to send.
-func (r *refusalLog) logRefusal(ctx context.Context, record round.LogRefusal, cause error) error {
+func (r *refusalLog) logRefusal(ctx context.Context, call *apiCall, roundNumber uint32, cause error) error {
 	refusal, isRefusal := errors.AsType[*protocol.Refusal](cause)
-	if !isRefusal || refusal.Code == protocol.CodeRevoked {
+	if !isRefusal {
 		return cause
 	}
+	record := round.LogRefusal{Run: call.run, Round: roundNumber, Member: call.member, Refusal: *refusal}
+	call.isRefusalLogged = true
 	if refusal.Code.IsRetryable() {
 		r.addRefusedUpdate(record.Run, record.Member, refusal.Code)
 		return cause
@@ -136,7 +143,6 @@ func (r *refusalLog) logRefusal(ctx context.Context, record round.LogRefusal, ca
 		r.addRefusal(refusal.Code)
 		return cause
 	}
-	record.Refusal = *refusal
 	// A sender that disconnects must not escape the log.
 	result, err := r.log.executeCommand(context.WithoutCancel(ctx), &round.Command{LogRefusal: &record})
 	if result.Refusal != nil {

@@ -28,6 +28,8 @@ const (
 	// replicationLimit bounds the uploads that are copied while they arrive, and separately the other ones, which are copied
 	// in the order of their completion. So a burst opens few connections, and no upload waits for another member's link.
 	replicationLimit = 64
+	// maximumLevelSize keeps a member's header from making a placement.Upload too large for a coordinator.
+	maximumLevelSize = 32
 )
 
 // AdmitFunc asks a coordinator about an upload. Its error is that of the call; a refusal of the upload is in the Admission.
@@ -73,8 +75,9 @@ type reception struct {
 
 // ReceiveUpdate serves protocol.RouteSubmitUpdate, except that the caller writes the receipt or the error.
 func (i *Intake) ReceiveUpdate(writer http.ResponseWriter, request *http.Request, admit AdmitFunc) (*protocol.Signed[protocol.Receipt], error) {
+	level := request.Header.Get(protocol.HeaderProtocol)
 	r := &reception{intake: i, request: request, admit: admit, upload: placement.Upload{
-		MemberKey: i.store.config.Credentials.IdentifyPeer(request.TLS).MemberKey, ProtocolLevel: request.Header.Get(protocol.HeaderProtocol),
+		MemberKey: i.store.config.Credentials.IdentifyPeer(request.TLS).MemberKey, ProtocolLevel: level[:min(len(level), maximumLevelSize)],
 		HasHeartbeats: httpserver.RequestsHeartbeat(request), Size: request.ContentLength,
 	}}
 	var run protocol.RunID
@@ -113,7 +116,7 @@ func (r *reception) runSteps(ctx context.Context) (placement.Admission, error) {
 	if err != nil || admission.Receipt != nil {
 		return admission, err
 	}
-	if len(admission.PendingStores) > 0 {
+	if len(admission.PendingStores) > 0 && store.hasMajorityOfCopies(ctx, r.upload.AnnouncedDigest, admission.PendingStores) {
 		r.slot.markComplete()
 		r.upload.Digest, r.upload.Stores = r.upload.AnnouncedDigest, admission.PendingStores
 		return r.askCoordinator(ctx)

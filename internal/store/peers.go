@@ -144,6 +144,33 @@ func (s *Store) ExchangeAssignment(ctx context.Context, address string, assignme
 	return result, json.Unmarshal(content, &result.Report)
 }
 
+// hasMajorityOfCopies reports whether a majority of the replicas has an intact file of an update. stores are as in placement.Payload.
+func (s *Store) hasMajorityOfCopies(ctx context.Context, name digest.Digest, stores []string) bool {
+	ctx, cancel := context.WithTimeout(ctx, copySilenceTimeout)
+	defer cancel()
+	directory, results := s.GetDirectory(), make(chan error, len(stores))
+	for _, storeName := range stores {
+		go func() {
+			source, _ := directory.FindStore(storeName) // A store that is not listed has no address, and its request fails.
+			response, _, err := s.callStore(ctx, source.Address, http.MethodHead, routeGetPayload.FormatPath(name), nil, 0)
+			if err == nil {
+				err = response.Body.Close()
+			}
+			results <- err
+		}()
+	}
+	copyCount := 0
+	for range stores {
+		if <-results == nil {
+			copyCount++
+		}
+		if directory.IsMajority(copyCount) {
+			return true
+		}
+	}
+	return false
+}
+
 // ReadPayload returns the verified content of an update from the nearest store that has it.
 func (s *Store) ReadPayload(ctx context.Context, directory placement.Directory, payload placement.Payload) ([]byte, error) {
 	content, err := s.files.ReadBlob(payload.Digest)

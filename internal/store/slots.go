@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"sync"
 )
 
@@ -17,15 +18,21 @@ type uploadSlot struct {
 	// interruptRead is nil once the request body has arrived. It is guarded by slots.mutex.
 	interruptRead func()
 	released      chan struct{}
+	// superseded belongs to the one upload that waits for this slot, or is nil. It is guarded by slots.mutex.
+	superseded chan struct{}
 }
 
 // acquireSlot waits for the key's slot. It interrupts an earlier upload that is still arriving, because a member
-// retries when its connection has failed, which the server may not notice for a long time.
+// retries when its connection has failed, which the server may not notice for a long time. For the same reason, only the
+// newest upload waits.
 func (u *uploadSlots) acquireSlot(ctx context.Context, key string, interruptRead func()) (*uploadSlot, error) {
 	slot := &uploadSlot{slots: u, key: key, interruptRead: interruptRead, released: make(chan struct{})}
-	for earlier := u.registerSlot(slot); earlier != nil; earlier = u.registerSlot(slot) {
+	superseded := make(chan struct{})
+	for earlier := u.registerSlot(slot, superseded); earlier != nil; earlier = u.registerSlot(slot, superseded) {
 		select {
 		case <-earlier.released:
+		case <-superseded:
+			return nil, newIncompleteRefusal(0, errors.New("a newer upload waits for the member's previous one"))
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -33,8 +40,8 @@ func (u *uploadSlots) acquireSlot(ctx context.Context, key string, interruptRead
 	return slot, nil
 }
 
-// registerSlot returns nil on success. Otherwise it interrupts and returns the earlier slot.
-func (u *uploadSlots) registerSlot(slot *uploadSlot) *uploadSlot {
+// registerSlot returns nil on success. Otherwise it interrupts and returns the earlier slot, whose next waiter closes superseded.
+func (u *uploadSlots) registerSlot(slot *uploadSlot, superseded chan struct{}) *uploadSlot {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.byKey == nil {
@@ -43,9 +50,15 @@ func (u *uploadSlots) registerSlot(slot *uploadSlot) *uploadSlot {
 	earlier := u.byKey[slot.key]
 	if earlier == nil {
 		u.byKey[slot.key] = slot
-	} else if earlier.interruptRead != nil {
+		return nil
+	}
+	if earlier.interruptRead != nil {
 		earlier.interruptRead()
 	}
+	if earlier.superseded != nil {
+		close(earlier.superseded)
+	}
+	earlier.superseded = superseded
 	return earlier
 }
 

@@ -2,9 +2,11 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"math"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -298,4 +300,25 @@ func TestStoreReportsAnAvailablePeerThatItCannotReach(t *testing.T) {
 	require.Equal(t, []string{"aggregator-2"}, probePeers())
 	c.markUnavailableAtFirstStore(2)
 	require.Empty(t, c.stores[0].GetReport().UnreachablePeers)
+}
+
+func TestRepeatedPendingUpdateIsCopiedAgainOnlyIfNoMajorityHasIt(t *testing.T) {
+	c := startCluster(t, 1, 2, 3)
+	payload, _ := c.saveUpdate(1, 1)
+	c.waitUntil(func() bool { return c.countCopies(payload.Digest) == 3 })
+	for index, isCopied := range []bool{false, true} {
+		c.stores[index] = c.startStore(c.directory.Stores[index].Name, uint64(index+1), t.TempDir())
+		c.registerStores()
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", bytes.NewReader(c.signUpdate(1, 1, 1)))
+		request.Header.Set(protocol.HeaderUpdateDigest, payload.Digest.String())
+		_, err := NewIntake(c.stores[0].Store).ReceiveUpdate(httptest.NewRecorder(), request, func(_ context.Context, upload placement.Upload) (placement.Admission, error) {
+			if len(upload.Stores) > 0 {
+				require.Equal(t, isCopied, c.directory.IsDurable(upload.Confirmations))
+				return placement.Admission{Receipt: new(protocol.Signed[protocol.Receipt])}, nil
+			}
+			return placement.Admission{PendingStores: payload.Stores, Terms: placement.Terms{Plan: testPlan, ParameterCount: parameterCount, IsOpen: true}}, nil
+		})
+		require.NoError(t, err)
+	}
+	c.waitUntil(func() bool { return c.countCopies(payload.Digest) == 3 })
 }

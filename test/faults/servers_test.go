@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,6 +71,34 @@ func TestAggregatorWithWrongSumsIsExcluded(t *testing.T) {
 	f.Workload.WaitForRound(t.Context())
 	stop()
 	require.NoError(t, heal())
+	f.requireNoViolation()
+}
+
+func TestExclusionOutlastsTheLeaderAndARestartOfEveryCoordinator(t *testing.T) {
+	f := startFixture(t, getOptions(20))
+	wrong := f.Testbed.Aggregators[0]
+	answered, heal, err := f.Testbed.ServeWrongSums(wrong)
+	require.NoError(t, err)
+	stop := f.startRounds()
+	<-answered
+	stop() // No later leader may see wrong sums itself.
+	isExcludedEverywhere := func() bool {
+		return !slices.ContainsFunc(f.Testbed.Coordinators, func(coordinator *faults.Target) bool {
+			report, _ := f.Operator.Client.GetReplicaReport(t.Context(), coordinator.Node.Address)
+			return !slices.ContainsFunc(report.Aggregators, func(status protocol.AggregatorStatus) bool {
+				return status.Address == wrong.Node.Address && strings.HasPrefix(status.Problem, "excluded")
+			})
+		})
+	}
+	f.waitUntil("every coordinator excludes the aggregator", isExcludedEverywhere)
+	require.NoError(t, faults.KillTargets(f.Testbed.Coordinators...)())
+	f.waitUntil("every restarted coordinator excludes the aggregator", isExcludedEverywhere)
+	require.NoError(t, heal())
+	f.waitUntil("the renewed aggregator is healthy", func() bool {
+		return slices.ContainsFunc(f.getStatus().Aggregators, func(status protocol.AggregatorStatus) bool {
+			return status.Address == wrong.Node.Address && status.Healthy
+		})
+	})
 	f.requireNoViolation()
 }
 

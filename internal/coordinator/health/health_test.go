@@ -2,6 +2,7 @@ package health
 
 import (
 	"crypto/x509"
+	"slices"
 	"testing"
 	"time"
 
@@ -156,4 +157,9 @@ func TestWarningNamesTheStoreWhoseLinkLimitsAllUploads(t *testing.T) {
 			require.Contains(t, warning.Message, "aggregator-1 has link_mbit")
 		}
 	}
+}
+
+func TestFastStoresCauseNoWarningAboutAsManyCoordinators(t *testing.T) {
+	stores := slices.Repeat([]protocol.StoreStatus{{IntakeLinkMbit: 1000}, {IntakeLinkMbit: 10_000}}, 3)
+	require.Empty(t, NewReport(Observation{HasQuorum: true, Status: protocol.Status{Stores: stores}}).Warnings)
 }

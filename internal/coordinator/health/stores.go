@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/statistics"
 )
 
 // describeLostStore returns the end of the warning about the aggregator at address, which is empty unless it is a store with a problem.
@@ -41,11 +42,11 @@ func (r *Report) checkLinkSettings() {
 			speeds = append(speeds, store.IntakeLinkMbit)
 		}
 	}
-	slices.Sort(speeds)
+	median := statistics.ComputeMedian(speeds)
 	for _, store := range r.Stores {
-		if store.IntakeLinkMbit > 0 && store.IntakeLinkMbit < speeds[len(speeds)/2]/2 {
+		if store.IntakeLinkMbit > 0 && store.IntakeLinkMbit < median/2 {
 			r.addWarning("store_link_low", SeverityWarning, "%s has link_mbit = %g, and the stores' median is %g; the lowest value limits all uploads. "+
-				"Correct it and restart that server, or give the server a faster link", store.Name, store.IntakeLinkMbit, speeds[len(speeds)/2])
+				"Correct it and restart that server, or give the server a faster link", store.Name, store.IntakeLinkMbit, median)
 		}
 	}
 }

@@ -38,7 +38,7 @@ type Admission struct {
 	Refusal *protocol.Refusal                  `json:"refusal,omitempty"`
 	// Terms answers the first step.
 	Terms Terms `json:"terms,omitzero"`
-	// PendingStores answers the first step if the announced update is pending. They have it, so the store skips to the third step.
+	// PendingStores answers the first step if the announced update is pending. If a majority still has it, the store skips to the third step.
 	PendingStores []string `json:"pending_stores,omitempty"`
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/wait"
@@ -16,6 +17,9 @@ import (
 
 // aggregatorShare is the fraction of the members' connections that one untrusted aggregator may keep busy.
 const aggregatorShare = 8
+
+// firstRequestTimeout is the age from which a connection without a request counts as idle. It exceeds a handshake's round trips.
+const firstRequestTimeout = 3 * time.Second
 
 var errConnectionLimit = errors.New("the server has reached its connection limit; raise its limit on open files")
 
@@ -31,7 +35,8 @@ type listener struct {
 
 	mutex     sync.Mutex
 	openCount int
-	// idleConnections holds the idle *connection values of members and of untrusted aggregators, the least recently used first.
+	// idleConnections holds the idle *connection values of members and of untrusted aggregators, the least recently used first,
+	// and those that have sent no request within firstRequestTimeout.
 	idleConnections list.List
 	// activeCounts has the number of connections with a request, for the name of each untrusted aggregator.
 	activeCounts map[string]int
@@ -61,7 +66,9 @@ func (l *listener) Accept() (net.Conn, error) {
 	if isAboveLimit && oldest != nil {
 		_ = oldest.Value.(*connection).Close() // Its client opens another one when it needs it.
 	}
-	return &connection{Conn: accepted, listener: l, isAboveLimit: isAboveLimit && oldest == nil}, nil
+	opened := &connection{Conn: accepted, listener: l, isAboveLimit: isAboveLimit && oldest == nil}
+	time.AfterFunc(firstRequestTimeout, opened.markIdleIfUnused)
+	return opened, nil
 }
 
 // IsShortOfConnections reports whether the request of ctx should not wait, because other requests need its connection's descriptor.
@@ -85,6 +92,8 @@ type connection struct {
 	// These are guarded by listener.mutex.
 	idleElement *list.Element
 	isClosed    bool
+	// isUsed is true from the first call of setIdle on.
+	isUsed bool
 	// activeName is the key of listener.activeCounts that counts the connection, or empty.
 	activeName string
 }
@@ -115,11 +124,19 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+func (c *connection) markIdleIfUnused() {
+	c.listener.mutex.Lock()
+	defer c.listener.mutex.Unlock()
+	if !c.isUsed && !c.isClosed {
+		c.idleElement = c.listener.idleConnections.PushBack(c)
+	}
+}
+
 // setIdle makes the connection one that Accept may close, or ends that.
 func (c *connection) setIdle(isIdle bool) {
 	c.listener.mutex.Lock()
 	defer c.listener.mutex.Unlock()
-	if c.idleElement != nil {
+	if c.isUsed = true; c.idleElement != nil {
 		c.listener.idleConnections.Remove(c.idleElement)
 	}
 	if c.idleElement = nil; isIdle && !c.isClosed {

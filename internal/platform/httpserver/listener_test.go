@@ -10,13 +10,16 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"runtime"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/identity"
 	"sparsemerge/internal/platform/tcp"
 )
@@ -174,5 +177,60 @@ func TestOneAggregatorCannotTakeTheConnectionsOfMembers(t *testing.T) {
 			_ = sendRequest(aggregator.GetClientTLS(), path)
 		}
 		require.NoError(t, sendRequest(memberTLS, "/idle"), path)
+	}
+}
+
+func TestConnectionsWithoutARequestMakeRoomForMembers(t *testing.T) {
+	const connectionLimit = 6
+	credentials, memberTLS := createCredentials(t)
+	socket, err := tcp.Listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() {
+		_ = serveListener(t.Context(), socket, connectionLimit*3/2, credentials, http.NotFoundHandler(), slog.New(slog.DiscardHandler))
+	}()
+	for range connectionLimit {
+		connection, err := net.Dial("tcp", socket.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+	}
+	require.Eventually(t, func() bool {
+		response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: memberTLS.Clone()}}).Get("https://" + socket.Addr().String())
+		return err == nil && response.Body.Close() == nil
+	}, headerTimeout*3/4, 200*time.Millisecond)
+}
+
+func TestOnlyAMembersUpdateAndTrustedPeersOutlastADisconnection(t *testing.T) {
+	updatePath := protocol.RouteSubmitUpdate.FormatPath(protocol.RunID{})
+	for _, example := range []struct {
+		role        identity.Role
+		path        string
+		isResumable bool
+	}{
+		{identity.RoleMember, updatePath, true}, {identity.RoleOperator, "/other", true},
+		{identity.RoleMember, protocol.RouteEnrol.FormatPath(), false}, {identity.RoleAggregator, updatePath, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var handlerContext context.Context
+			openQueue := make(chan struct{})
+			close(openQueue)
+			supervised := &supervisor{
+				memberQueue: openQueue,
+				lifetime:    t.Context(), identifyPeer: func(*tls.ConnectionState) identity.Peer { return identity.Peer{Role: example.role} },
+				handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+					handlerContext = request.Context()
+					<-handlerContext.Done()
+				}),
+			}
+			ctx, disconnect := context.WithCancel(t.Context())
+			request := httptest.NewRequestWithContext(ctx, http.MethodPost, example.path, strings.NewReader("body"))
+			for name, value := range map[string]string{protocol.HeaderHeartbeat: "1", protocol.HeaderUpload: "id", protocol.HeaderUploadOffset: "0"} {
+				request.Header.Set(name, value)
+			}
+			go supervised.ServeHTTP(httptest.NewRecorder(), request)
+			synctest.Wait()
+			disconnect()
+			synctest.Wait()
+			require.Equal(t, example.isResumable, handlerContext.Err() == nil, example)
+		})
 	}
 }

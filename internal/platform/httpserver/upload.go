@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"path"
 	"strconv"
 	"sync"
 	"time"
@@ -46,15 +47,16 @@ type supervisor struct {
 
 func (s *supervisor) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	peer, id := s.identifyPeer(request.TLS), request.Header.Get(protocol.HeaderUpload)
-	if id == "" || request.ContentLength < 0 || !RequestsHeartbeat(request) {
+	offsetText := request.Header.Get(protocol.HeaderUploadOffset)
+	offset, err := strconv.ParseInt(offsetText, 10, 64)
+	isStart := err == nil && offset == 0
+	if id == "" || request.ContentLength < 0 || !RequestsHeartbeat(request) || isStart && !canResume(peer, request) {
 		(&exchange{attempt: newAttempt(writer, request, 0)}).serveRequest(s.setPriority(request.Context(), peer), s.handler, request)
 		return
 	}
 	key := uploadKey{peer.Name, string(peer.MemberKey), request.Method, request.RequestURI, id}
-	offsetText := request.Header.Get(protocol.HeaderUploadOffset)
-	offset, err := strconv.ParseInt(offsetText, 10, 64)
 	current := newAttempt(writer, request, offset)
-	if err == nil && offset == 0 {
+	if isStart {
 		s.startUpload(s.setPriority(s.lifetime, peer), key, current, request)
 	} else if found, _ := s.uploads.Load(key); err != nil || found == nil || !found.(*exchange).resumeUpload(current, request) {
 		writer.Header().Set("Content-Type", "application/json")
@@ -62,6 +64,13 @@ func (s *supervisor) ServeHTTP(writer http.ResponseWriter, request *http.Request
 		_ = json.NewEncoder(writer).Encode(protocol.NewRefusal(protocol.CodeIncomplete, // The client has gone or will retry.
 			"the upload cannot resume at offset %.20q; send it from offset 0", offsetText))
 	}
+}
+
+// canResume reports whether the handler of request may outlast its connection. An update is the only large body of a member,
+// and an aggregator resumes none.
+func canResume(peer identity.Peer, request *http.Request) bool {
+	isUpdate, _ := path.Match(protocol.RouteSubmitUpdate.FormatPath("*"), request.URL.Path) // The pattern is well-formed.
+	return peer.Role != identity.RoleAggregator && (peer.Role != identity.RoleMember || isUpdate)
 }
 
 func (s *supervisor) setPriority(ctx context.Context, peer identity.Peer) context.Context {

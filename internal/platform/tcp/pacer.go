@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 )
 
@@ -20,6 +21,9 @@ const (
 	memberAdvanceSize = 2 * pacedWriteSize
 	// Members are hashed to memberAccountCount accounts, so that new keys raise neither the memory nor the debt's bound.
 	memberAccountCount = 1024
+	// memberDebtTime is the transfer time of what all members together write in a turn without waiting, and also of their
+	// writes that have a turn. The others queue for one, so a server's write never waits for all of them.
+	memberDebtTime = 100 * time.Millisecond
 	// handshakeShare of the paced rate is the most that is counted for clients that are not identified yet.
 	handshakeShare = 0.25
 )
@@ -31,6 +35,10 @@ type Pacer struct {
 	limiter, handshakeLimiter *rate.Limiter
 	seed                      maphash.Seed
 	memberAccounts            [memberAccountCount]memberAccount
+	// memberDebtSize is the size of memberTurns, and bounds allMembersAdvance.
+	memberDebtSize    int
+	memberTurns       *semaphore.Weighted
+	allMembersAdvance advanceCounter
 }
 
 // memberAccount bounds a member's part of the debt to memberAdvanceSize and one waiting write, for any number of connections.
@@ -46,7 +54,9 @@ func NewPacer(linkMbit float64) *Pacer {
 	}
 	bytesPerSecond := pacedShare * linkMbit * bytesPerMegabit
 	burst := max(pacedWriteSize, int(bytesPerSecond*burstTime.Seconds()))
+	memberDebtSize := max(2*memberAdvanceSize, int(bytesPerSecond*memberDebtTime.Seconds()))
 	pacer := &Pacer{
+		memberDebtSize: memberDebtSize, memberTurns: semaphore.NewWeighted(int64(memberDebtSize)),
 		limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burst), seed: maphash.MakeSeed(),
 		handshakeLimiter: rate.NewLimiter(rate.Limit(handshakeShare*bytesPerSecond), burst),
 	}
@@ -122,15 +132,22 @@ func (c *pacedConnection) waitForTurn(count int) {
 			limiter.ReserveN(time.Now(), count)
 		}
 	case c.hasPriority.Load(),
-		c.advance.addBytes(limiter, count) < pacedWriteSize/2 && (member == nil || member.advance.addBytes(limiter, count) < memberAdvanceSize):
+		c.advance.addBytes(limiter, count) < pacedWriteSize/2 && (member == nil || c.pacer.admitAdvance(member, count)):
 		limiter.ReserveN(time.Now(), count)
 	default:
 		if member != nil {
 			member.waitingSlot <- struct{}{}
 			defer func() { <-member.waitingSlot }()
+			_ = c.pacer.memberTurns.Acquire(context.Background(), int64(count)) // It fails only if the context ends.
+			defer c.pacer.memberTurns.Release(int64(count))
 		}
 		time.Sleep(limiter.ReserveN(time.Now(), count).Delay())
 	}
+}
+
+// admitAdvance reports whether a small write of count bytes to a member may pass without waiting.
+func (p *Pacer) admitAdvance(member *memberAccount, count int) bool {
+	return member.advance.addBytes(p.limiter, count) < memberAdvanceSize && p.allMembersAdvance.addBytes(p.limiter, count) < p.memberDebtSize
 }
 
 // findPacedConnection looks under wrappers that have the method NetConn of tls.Conn. It returns nil if connection is not paced.

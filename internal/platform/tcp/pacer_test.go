@@ -2,6 +2,7 @@ package tcp
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -119,6 +120,37 @@ func TestNewConnectionsOfOneMemberDelayOthersOnlyBriefly(t *testing.T) {
 			require.Zero(t, measureWrite(server, 200), "heartbeat")
 			require.Less(t, measureWrite(server, pacedWriteSize), 200*time.Millisecond, "response size %d", responseSize)
 			require.Greater(t, measureWrite(server, 900_000), 900*time.Millisecond)
+		})
+	}
+}
+
+func TestManyMembersTogetherDelayAServerOnlyBriefly(t *testing.T) {
+	for _, responseSize := range []int{4000, pacedWriteSize} {
+		synctest.Test(t, func(t *testing.T) {
+			const seconds = 20
+			byteCount, startTime := new(atomic.Int64), time.Now()
+			listener := NewPacer(8).PaceListener(countingListener{byteCount: byteCount})
+			connect := func(memberKey []byte) net.Conn {
+				connection, _ := listener.Accept()
+				IdentifyClient(connection, memberKey)
+				return connection
+			}
+			var writers sync.WaitGroup
+			defer writers.Wait()
+			for member := range 400 {
+				writers.Go(func() {
+					for time.Since(startTime) < seconds*time.Second {
+						_, _ = connect(fmt.Append(nil, member)).Write(make([]byte, responseSize))
+					}
+				})
+			}
+			for server := connect(nil); time.Since(startTime) < seconds*time.Second; {
+				time.Sleep(time.Millisecond)
+				writeTime := time.Now()
+				_, _ = server.Write(make([]byte, pacedWriteSize))
+				require.Less(t, time.Since(writeTime), 4*memberDebtTime, "response size %d", responseSize)
+			}
+			require.InDelta(t, 900_000, float64(byteCount.Load())/time.Since(startTime).Seconds(), 20_000)
 		})
 	}
 }
