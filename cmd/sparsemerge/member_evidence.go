@@ -35,6 +35,12 @@ func newMemberEvidenceCommand() *cobra.Command {
 			return err
 		}
 		options.RoundCount, options.Receipts = *roundCount, receipts
+		options.GetNewestVersion = func(ctx context.Context) (uint32, error) {
+			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+			defer cancel()
+			current, err := selectMemberRun(ctx, *directory, options.Run.String(), cluster)
+			return current.Version, err
+		}
 		return exportEvidence(command, cluster, arguments[0], options)
 	}
 	return command

@@ -41,6 +41,10 @@ func newEvidenceCommand() *cobra.Command {
 			return err
 		}
 		options := evidence.ExportOptions{Run: run.ID, Version: run.Version, RoundCount: *roundCount, IncludesUpdates: true}
+		options.GetNewestVersion = func(ctx context.Context) (uint32, error) {
+			current, err := cluster.FindRun(ctx, run.ID.String())
+			return current.Version, err
+		}
 		return exportEvidence(command, cluster.Client, arguments[0], options)
 	})
 	return command

@@ -42,6 +42,8 @@ type downloadCache struct {
 type grantSet struct {
 	memberKeys sync.Map
 	blobs      *lru.Cache[digest.Digest, shard.ChunkIndex]
+	// served omits a blob that was only announced. Its version may not be committed, and no member can guess its digest.
+	served *lru.Cache[digest.Digest, protocol.BlobReference]
 }
 
 func newDownloadCache(config ServerConfig, coordinators *coordinatorSet) *downloadCache {
@@ -52,7 +54,8 @@ func newDownloadCache(config ServerConfig, coordinators *coordinatorSet) *downlo
 
 func (c *downloadCache) discardGrants() {
 	blobs, _ := lru.New[digest.Digest, shard.ChunkIndex](grantedBlobCount) // Only a size below 1 fails.
-	c.grants.Store(&grantSet{blobs: blobs})
+	served, _ := lru.New[digest.Digest, protocol.BlobReference](grantedBlobCount)
+	c.grants.Store(&grantSet{blobs: blobs, served: served})
 }
 
 // applyReply takes a coordinator's reply to a heartbeat that had the state previous.
@@ -138,13 +141,10 @@ func (c *downloadCache) serveMember(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	if grant.Blob.IsZero() {
-		blobs := []protocol.BlobReference{}
-		for _, index := range c.grants.Load().blobs.Values() {
-			blobs = append(blobs, index.BlobReference)
-		}
 		writer.Header().Set("Content-Type", "application/json")
-		return json.NewEncoder(writer).Encode(blobs)
+		return json.NewEncoder(writer).Encode(c.grants.Load().served.Values())
 	}
+	c.grants.Load().served.Add(grant.Blob, index.BlobReference)
 	// The first use of writer ends the heartbeats, without which a member would leave a cache that is still filling.
 	if request.Header.Get("Range") == "" && index.Size > 0 {
 		if _, err := c.startFetch(index, 0)(); err != nil {

@@ -280,3 +280,22 @@ func TestCachesFetchAnAnnouncedBlobFromItsAnnouncer(t *testing.T) {
 		require.Zero(t, n.chunkCount.Load())
 	})
 }
+
+func TestIndexOmitsABlobThatWasOnlyAnnounced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(1, 2)
+		network.startHeartbeats(t)
+		server := network.servers[0]
+		listBlobs := func() (blobs []protocol.BlobReference) {
+			recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil)
+			request.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{PublicKey: ed25519.PublicKey("member")}}}
+			require.NoError(t, server.cache.serveMember(recorder, request))
+			require.NoError(t, json.Unmarshal(recorder.Body.Bytes(), &blobs))
+			return blobs
+		}
+		server.cache.applyReply(testCoordinatorAddress, shard.CacheState{}, shard.HeartbeatReply{NewestIndex: &network.index})
+		require.Equal(t, []protocol.BlobReference{}, listBlobs())
+		network.downloadBlob(server, 0)
+		require.Equal(t, []protocol.BlobReference{network.index.BlobReference}, listBlobs())
+	})
+}

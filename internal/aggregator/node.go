@@ -120,14 +120,16 @@ func newHandler(credentials *identity.Credentials, server *Server, payloads *sto
 // requireLease refuses requests while the aggregator may have missed a revocation. It waits briefly, because the
 // leader's first request can overtake its reply to a heartbeat.
 func requireLease(hasLease func() bool, handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return handleRefusals(func(writer http.ResponseWriter, request *http.Request) error {
 		for start := time.Now(); !hasLease(); time.Sleep(leasePollInterval) {
 			if time.Since(start) >= 2*shard.HeartbeatInterval {
 				writer.Header().Set("Connection", "close") // Otherwise the server first reads the body, which a session does not end.
-				http.Error(writer, fmt.Sprintf("no majority of the coordinators has answered this aggregator in the last %s", identity.LeaseDuration), http.StatusServiceUnavailable)
-				return
+				refusal := protocol.NewRefusal(protocol.CodeUnavailable, "no majority of the coordinators has answered this aggregator in the last %s", identity.LeaseDuration)
+				refusal.IsCutOff = true
+				return refusal
 			}
 		}
 		handler.ServeHTTP(writer, request)
+		return nil
 	})
 }

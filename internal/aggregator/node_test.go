@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
 )
 
 func TestRequestWaitsOneSecondForLease(t *testing.T) {
@@ -17,6 +20,11 @@ func TestRequestWaitsOneSecondForLease(t *testing.T) {
 			handler := requireLease(func() bool { return time.Since(start) >= leaseDelay }, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 			handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/", nil))
 			require.Equal(t, expectedStatus, recorder.Code)
+			if expectedStatus != http.StatusOK {
+				var refusal protocol.Refusal
+				require.NoError(t, json.Unmarshal(recorder.Body.Bytes(), &refusal))
+				require.True(t, refusal.Code == protocol.CodeUnavailable && refusal.IsCutOff, refusal)
+			}
 		}
 	})
 }

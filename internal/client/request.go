@@ -37,6 +37,7 @@ type request struct {
 	isForCache     bool
 	isView         bool
 	isManifest     bool
+	isStagedBlob   bool
 	// untrustedTimeout is set for a server that may be malicious. It bounds the wait for the response's header, and the
 	// server's silences do not lengthen the client's other timeouts.
 	untrustedTimeout time.Duration

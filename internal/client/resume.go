@@ -55,7 +55,7 @@ func (c *Client) uploadContent(ctx context.Context, address string, stallTimeout
 		}
 		isRestartFaster := errors.Is(err, errStalled) && message.uploadDuration < stallTimeout
 		if err == nil || protocol.GetCode(err) != "" || isLinkWorking || isRestartFaster ||
-			time.Since(confirmationTime) > protocol.GetResumeTimeout(message.uploadDuration) {
+			time.Since(confirmationTime) > protocol.GetResumeTimeout(message.uploadDuration, message.isStagedBlob) {
 			return content, err
 		}
 		if !wait.SleepForDuration(ctx, addJitter(fastRetryInterval/2)) {

@@ -132,7 +132,7 @@ func (s *blobStaging) uploadBlobs(ctx context.Context, replica *Client, address 
 		}
 		group.Go(func() error {
 			message := newRequest(protocol.RoutePutBlob, blob.Digest)
-			message.content, message.contentSize = blob.Content, blob.Size
+			message.content, message.contentSize, message.isStagedBlob = blob.Content, blob.Size, true
 			if err := replica.callReplica(ctx, address, s.stallTimeout, message, ignoreContent); err != nil {
 				return err // The slot stays taken, so no upload starts before groupContext ends.
 			}

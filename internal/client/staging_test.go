@@ -176,6 +176,14 @@ func TestUploadOfOneBlobResumesAfterAConnectionReset(t *testing.T) {
 	})
 }
 
+func TestUploadOfOneBlobResumesAfterOutagesThatFarExceedTheUptime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &intermittentLink{outage: 20 * time.Second, resetsConnections: true}
+		require.NoError(t, link.restoreBlobs(t, 1, 30<<20, "first", "second", "third"))
+		require.Less(t, time.Since(link.startTime), 12*linkPeriod, "the transfer needs 10.07 periods")
+	})
+}
+
 func TestUploadStaysWithAReplicaThatProgressesBetweenConnectionResets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := &intermittentLink{outage: linkTick, resetsConnections: true}

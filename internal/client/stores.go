@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -36,7 +37,7 @@ func (c *Client) uploadToStores(ctx context.Context, upload func(address string,
 			if ctx.Err() != nil && !protocol.IsConclusive(err) {
 				return true, fmt.Errorf("%w: %w; last failure: %s: %w", ErrUnreachable, ctx.Err(), address, err)
 			}
-			if protocol.GetCode(err) == "" { // A refusal says nothing about the store.
+			if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); !isRefusal || refusal.IsCutOff { // Other refusals say nothing about the store.
 				c.stores.recordTransfer(address, err == nil)
 			}
 			if protocol.IsConclusive(err) {

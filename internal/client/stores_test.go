@@ -24,6 +24,10 @@ func TestUploadTriesBothStoresBeforeACoordinator(t *testing.T) {
 	save := func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(receipt) }
 	disconnect := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
 	stall := func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
+	refuseAsCutOff := func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		_ = json.NewEncoder(writer).Encode(protocol.Refusal{Code: protocol.CodeUnavailable, IsCutOff: true})
+	}
 	refuse := func(code protocol.Code) http.HandlerFunc {
 		return func(writer http.ResponseWriter, _ *http.Request) { writeRefusal(writer, code) }
 	}
@@ -35,6 +39,7 @@ func TestUploadTriesBothStoresBeforeACoordinator(t *testing.T) {
 	}{
 		"healthy":        {save, save, [3]int32{2, 0, 0}, ""},
 		"one hangs":      {stall, save, [3]int32{1, 2, 0}, ""},
+		"one is cut off": {refuseAsCutOff, save, [3]int32{1, 2, 0}, ""},
 		"both are lost":  {disconnect, disconnect, [3]int32{1, 1, 2}, ""},
 		"both need time": {refuse(protocol.CodeUnavailable), refuse(protocol.CodeUnavailable), [3]int32{6, 6, 2}, ""},
 		"invalid update": {refuse(protocol.CodeNormBound), save, [3]int32{2, 0, 0}, protocol.CodeNormBound},

@@ -1,12 +1,14 @@
 package coordinator_test
 
 import (
+	"context"
 	"net/http"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator/evidence"
 )
@@ -104,4 +106,48 @@ func TestEvidenceHasItsUpdatesAlthoughTheSpecificationOutlastsTheirRetention(t *
 	index, err := evidence.ExportEvidence(f.getContext(), operator.Client, t.TempDir(), evidence.ExportOptions{Run: f.run, Version: 1, RoundCount: 1, IncludesUpdates: true})
 	require.NoError(t, err)
 	require.Zero(t, index.LastUnsummedRound)
+}
+
+func TestEvidenceMovesToALaterVersionIfItsOwnExpires(t *testing.T) {
+	f := startRun(t, 1, func(settings *protocol.RunSettings) {
+		settings.Rounds, settings.CheckpointInterval, settings.VersionRetention = 10_000, 2, 4
+	})
+	newest := f.trainUntilExpired(0, 2)
+	options := evidence.ExportOptions{Run: f.run, Version: 2, RoundCount: 1, IncludesUpdates: true, GetNewestVersion: func(context.Context) (uint32, error) { return newest, nil }}
+	exportAndVerify := func(source *client.Client) evidence.Index {
+		directory := t.TempDir()
+		index, err := evidence.ExportEvidence(f.getContext(), source, directory, options)
+		require.NoError(t, err)
+		_, err = evidence.VerifyEvidence(t.Context(), directory, index, f.cluster.Operator.Credentials.Keys)
+		require.NoError(t, err)
+		return index
+	}
+	index := exportAndVerify(f.cluster.Operator.Client)
+	require.Equal(t, []uint32{newest, newest - 1}, []uint32{index.Version, index.LastUnsummedRound})
+
+	// Each delta of this member expires before its request arrives. Every version that it learns of has no checkpoint.
+	var mutex sync.Mutex
+	slow := f.connectMember(f.members[0].key, func(transport http.RoundTripper) http.RoundTripper {
+		for version := range uint32(200) {
+			transport = pathTransport{transport, protocol.RouteDelta.FormatPath(f.run, version), func() {
+				mutex.Lock()
+				defer mutex.Unlock()
+				newest = f.trainUntilExpired(newest, newest)
+			}}
+		}
+		return transport
+	})
+	options.IncludesUpdates, options.Member = false, 1
+	options.GetNewestVersion = func(ctx context.Context) (uint32, error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for {
+			if plan, err := slow.GetPlan(ctx, f.run, newest, nil); err != nil || plan.BaseVersion < newest {
+				return newest, err
+			}
+			newest++
+			f.publishVersion(newest)
+		}
+	}
+	require.Greater(t, exportAndVerify(slow.Client).Version, index.Version)
 }

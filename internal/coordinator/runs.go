@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"math"
 	"runtime/debug"
@@ -17,15 +18,22 @@ import (
 	"sparsemerge/internal/learning/recipe"
 )
 
-func (o *operatorService) handleCreateRun(call *apiCall, request protocol.RunRequest) (any, error) {
-	ctx := call.request.Context()
+func (o *operatorService) handleCreateRun(call *apiCall, request protocol.RunRequest) (_ any, err error) {
+	ctx, stagedNames := call.request.Context(), []digest.Digest{request.Specification, request.Checkpoint}
+	defer func() {
+		if err != nil && ctx.Err() == nil { // After a refusal, the operator stages the blobs again or gives up.
+			for _, name := range stagedNames {
+				o.stagedPins.releasePin(name)
+			}
+		}
+	}()
 	if err := call.checkProtocolLevel(); err != nil {
 		return nil, err
 	}
 	if err := request.ValidateFields(); err != nil {
 		return nil, err
 	}
-	blobs, release, err := o.pinStagedBlobs(request.Specification, request.Checkpoint)
+	blobs, release, err := o.pinStagedBlobs(stagedNames...)
 	if err != nil {
 		return nil, err
 	}
@@ -35,6 +43,7 @@ func (o *operatorService) handleCreateRun(call *apiCall, request protocol.RunReq
 		return nil, err
 	}
 	if specification.HasCoordinateMap() {
+		stagedNames = append(stagedNames, specification.CoordinateMap.Digest)
 		coordinateMap, release, err := o.pinStagedBlobs(specification.CoordinateMap.Digest)
 		if err != nil {
 			return nil, err
@@ -71,6 +80,12 @@ func (o *operatorService) handleCreateRun(call *apiCall, request protocol.RunReq
 		Manifest: signed.Digest, Recipe: recipe.CreateState(values, shapes, specification.HasCoordinateMap()),
 		CoordinateMap: specification.CoordinateMap.Digest, CoordinateMapSize: specification.CoordinateMap.Size,
 	}
+	var compressedSize byteCounter
+	if o.node.GetStore().CheckFreeSpace(2*create.CheckpointSize) != nil { // Otherwise it fits, and is not worth encoding twice.
+		if err := cmp.Or(weights.WriteCompressedCheckpoint(&compressedSize, values), o.node.GetStore().CheckFreeSpace(int64(compressedSize))); err != nil {
+			return nil, fmt.Errorf("store the compressed checkpoint: %w", err)
+		}
+	}
 	derived := &derivedBlobs{node: o.node}
 	defer derived.releaseBlobs()
 	derived.storeBlob(&create.Compressed, func(writer io.Writer) error { return weights.WriteCompressedCheckpoint(writer, values) })
@@ -82,6 +97,14 @@ func (o *operatorService) handleCreateRun(call *apiCall, request protocol.RunReq
 		return nil, err
 	}
 	return o.executeOperatorCommand(call, &round.Command{CreateRun: create, KeyEpoch: keyEpoch}, append(blobs, signed, derived.listBlobs()[0])...)
+}
+
+// byteCounter counts and discards what is written to it.
+type byteCounter int64
+
+func (c *byteCounter) Write(content []byte) (int, error) {
+	*c += byteCounter(len(content))
+	return len(content), nil
 }
 
 // waitForReplacedResult waits for the result of the run that request replaces, because that ends its evaluations.

@@ -27,6 +27,9 @@ func (o *operatorService) handlePutBlob(call *apiCall) (any, error) {
 	if size := call.request.ContentLength; size < 0 || size > maximumBlobSize {
 		return nil, protocol.NewRefusal(protocol.CodeTooLarge, "Content-Length is %d, expected 0 to %d", size, int64(maximumBlobSize))
 	}
+	if err := o.node.GetStore().CheckFreeSpace(call.request.ContentLength); err != nil {
+		return nil, fmt.Errorf("store blob %s: %w", expected, err)
+	}
 	defer o.stagedPins.startUpload()()
 	actual, _, release, err := o.node.GetStore().PutStream(func(writer io.Writer) error {
 		_, err := io.Copy(writer, call.request.Body)

@@ -14,17 +14,26 @@ import (
 
 func (c *coordinator) newStoreSupervisor() *stores.Supervisor {
 	return stores.NewSupervisor(stores.Config{
-		CountReplicas: c.countReplicas, ReadState: c.machine.readState, ListNodes: c.listNodes, ListSlowAddresses: c.pool.ListSlowAddresses, Logger: c.Logger,
+		Name: c.Credentials.Name, CountReplicas: c.countReplicas, ReadState: c.machine.readState, ListNodes: c.listNodes, ListSlowAddresses: c.pool.ListSlowAddresses, Logger: c.Logger,
 		Exchange: func(ctx context.Context, address, name string, assignment placement.Assignment) (placement.Response, error) {
 			if name == c.Credentials.Name {
 				return placement.Response{Report: c.store.ApplyAssignment(assignment), Name: name, Address: address, Replica: c.Credentials.GetReplica()}, nil
 			}
 			return c.store.ExchangeAssignment(ctx, address, assignment)
 		},
-		TransferLeadership: func(ctx context.Context) error {
+		TransferLeadership: func(ctx context.Context, names []string) error {
+			var successors []uint64
+			for _, voter := range c.node.GetStatus().Voters {
+				if slices.Contains(names, identity.FormatNodeName(identity.RoleCoordinator, voter.ID)) {
+					successors = append(successors, voter.ID)
+				}
+			}
+			if len(successors) == 0 { // Those coordinators have been replaced.
+				return nil
+			}
 			ctx, cancel := context.WithTimeout(ctx, leadershipTransferTimeout)
 			defer cancel()
-			return c.node.TransferLeadership(ctx)
+			return c.node.TransferLeadership(ctx, successors...)
 		},
 		CommitDirectory: func(ctx context.Context, next placement.Directory) error {
 			_, err := c.log.executeCommand(ctx, &round.Command{SetStores: &round.SetStores{Directory: next}})

@@ -45,7 +45,7 @@ func (r *Report) checkLinkSettings() {
 	median := statistics.ComputeMedian(speeds)
 	for _, store := range r.Stores {
 		if store.IntakeLinkMbit > 0 && store.IntakeLinkMbit < median/2 {
-			r.addWarning("store_link_low", SeverityWarning, "%s has link_mbit = %g, and the stores' median is %g; the lowest value limits all uploads. "+
+			r.addWarning("store_link_low", SeverityWarning, "%s has link_mbit = %g, and the stores' median is %g; it limits all uploads, unless its replica can do without it. "+
 				"Correct it and restart that server, or give the server a faster link", store.Name, store.IntakeLinkMbit, median)
 		}
 	}

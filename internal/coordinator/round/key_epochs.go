@@ -21,13 +21,18 @@ func (s *State) GetKeyEpoch() protocol.KeyEpoch {
 	return s.KeyEpochs[len(s.KeyEpochs)-1].KeyEpoch
 }
 
-// ListLastManifests returns the last manifest of each run of which the current key has signed one.
+// ListLastManifests returns the last manifest of each run of which the current key has signed one. Every member reads the
+// epochs, so it masks those of the runs that only some may see.
 func (s *State) ListLastManifests() (manifests []protocol.ManifestReference) {
 	for _, run := range s.Runs {
 		last := protocol.ManifestReference{Run: run.ID, Version: run.GetVersion(), Digest: run.GetLastManifest()}
-		if !slices.ContainsFunc(s.KeyEpochs, func(epoch KeyEpoch) bool { return slices.Contains(epoch.LastManifests, last) }) {
-			manifests = append(manifests, last)
+		if slices.ContainsFunc(s.KeyEpochs, func(epoch KeyEpoch) bool { stated, _ := epoch.FindLastManifest(run.ID); return stated == last }) {
+			continue
 		}
+		if run.Members != nil {
+			last = protocol.MaskReference(last, s.GetKeyEpoch().Key)
+		}
+		manifests = append(manifests, last)
 	}
 	return manifests
 }

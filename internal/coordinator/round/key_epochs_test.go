@@ -70,3 +70,27 @@ func TestRotationIsDueFromTheRevocationOfACoordinatorUntilALaterEpoch(t *testing
 	require.False(t, state.IsKeyRotationDue)
 	require.Len(t, state.KeyEpochs, 2)
 }
+
+func TestKeyEpochShowsARestrictedRunOnlyToThoseWhoKnowItsID(t *testing.T) {
+	state, run := createClosedRound()
+	run.Members = round.MemberSet{1}
+	var listed []protocol.ManifestReference
+	for _, keyName := range []string{"first", "second"} {
+		expected := protocol.ManifestReference{Run: run.ID, Version: run.GetVersion(), Digest: run.GetLastManifest()}
+		require.Nil(t, state.ApplyCommand(planKeyEpoch(state, keyName)).Refusal)
+		require.Empty(t, state.ListLastManifests())
+		epoch := state.GetKeyEpoch()
+		actual, isFound := epoch.FindLastManifest(run.ID)
+		require.True(t, isFound)
+		require.Equal(t, expected, actual)
+		_, isFound = epoch.FindLastManifest(protocol.RunID{2})
+		require.False(t, isFound)
+
+		masked := epoch.LastManifests[0]
+		listed = append(listed, expected)
+		for _, other := range listed { // An earlier epoch must not show the run's progress either.
+			require.False(t, masked.Run == other.Run || masked.Digest == other.Digest || masked.Version^other.Version < 256, other)
+		}
+		listed, run.Manifests = append(listed, masked), append(run.Manifests, digest.Digest{2})
+	}
+}

@@ -27,13 +27,17 @@ const (
 	exchangeTimeout = 15 * time.Second
 	// abandonmentDelay outlasts a restart. Short rounds expire meanwhile, so their payloads need no repair.
 	abandonmentDelay = 30 * time.Second
-	// A leader resigns after isolationTimeout without the stores, at most once per resignationInterval.
+	// A leader resigns after isolationTimeout without minimumStoreGain stores that another coordinator reaches, at most once
+	// per resignationInterval.
+	minimumStoreGain    = 2
 	isolationTimeout    = 3 * time.Second
 	resignationInterval = time.Minute
 )
 
 // Config connects a Supervisor to its replica.
 type Config struct {
+	// Name is that of the replica's certificate.
+	Name          string
 	CountReplicas func() int
 	ReadState     func(visit func(*round.State))
 	// ListNodes returns the name of each coordinator and "" for each healthy aggregator, by address, and
@@ -44,15 +48,15 @@ type Config struct {
 	// Exchange sends an assignment to the node with the given address and name, which may be this one.
 	Exchange        func(ctx context.Context, address, name string, assignment placement.Assignment) (placement.Response, error)
 	CommitDirectory func(context.Context, placement.Directory) error
-	// TransferLeadership lets any healthy follower lead.
-	TransferLeadership func(context.Context) error
+	// TransferLeadership lets one of the coordinators with the given names lead.
+	TransferLeadership func(ctx context.Context, names []string) error
 	Logger             *slog.Logger
 }
 
 // Supervisor runs one exchange at a time with each store, so that a silent one delays no other.
 type Supervisor struct {
 	config Config
-	// Only SuperviseStores uses these. isolationTime is zero unless isCutOff holds.
+	// Only SuperviseStores uses these. isolationTime is zero unless listBetterLeaders returns any.
 	isolationTime, resignationTime time.Time
 
 	mutex sync.Mutex
@@ -114,15 +118,15 @@ func (s *Supervisor) SuperviseStores(ctx context.Context, isLeader bool) error {
 	directory := s.GetDirectory()
 	observation, isComplete := s.observeStores(ctx, directory, listAddresses(directory, nodes))
 	observation.ReplicaCount, observation.Successors = s.config.CountReplicas(), successors
-	switch {
-	case !isComplete || !isCutOff(observation):
+	switch betterLeaders := s.listBetterLeaders(observation); {
+	case !isComplete || len(betterLeaders) == 0:
 		s.isolationTime = time.Time{}
 	case s.isolationTime.IsZero():
 		s.isolationTime = time.Now()
 	case time.Since(s.isolationTime) > isolationTimeout && time.Since(s.resignationTime) > resignationInterval:
 		s.resignationTime = time.Now()
-		s.config.Logger.Warn("transferring the leadership, because only other coordinators reach the stores")
-		return s.config.TransferLeadership(ctx)
+		s.config.Logger.Warn("transferring the leadership, because other coordinators reach more stores", "successors", betterLeaders)
+		return s.config.TransferLeadership(ctx, betterLeaders)
 	}
 	next, isChanged := directory.PlanRevision(observation)
 	if !isComplete || !isChanged {
@@ -140,16 +144,24 @@ func (s *Supervisor) SuperviseStores(ctx context.Context, isLeader bool) error {
 	return nil
 }
 
-// isCutOff reports whether the leader reaches no aggregator's store, while another coordinator reaches several.
-func isCutOff(observation placement.Observation) bool {
-	var counts []int
+// listBetterLeaders returns the coordinators that reach the most aggregators' stores, if that is at least minimumStoreGain more
+// than this one does. A store counts for the leader if it answers or sends heartbeats, so its own slowness costs no election.
+func (s *Supervisor) listBetterLeaders(observation placement.Observation) (names []string) {
+	answerCount, largestCount := 0, 0
 	for name, response := range observation.Responses {
-		if !protocol.IsCoordinatorName(name) {
-			return false
+		if largestCount = max(largestCount, response.ReachedStoreCount); !protocol.IsCoordinatorName(name) {
+			answerCount++
 		}
-		counts = append(counts, response.ReachedStoreCount)
 	}
-	return len(counts) > 0 && slices.Min(counts) == 0 && slices.Max(counts) > 1
+	if largestCount < max(answerCount, observation.Responses[s.config.Name].ReachedStoreCount)+minimumStoreGain {
+		return nil
+	}
+	for name, response := range observation.Responses {
+		if response.ReachedStoreCount == largestCount {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // observeStores also reports whether every available store has either answered this leader or been silent for too long.

@@ -2,7 +2,6 @@ package stores
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -16,7 +15,6 @@ import (
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/placement"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 const storeCount = 4
@@ -173,7 +171,7 @@ func TestStoreGetsTheRetainedPayloadsOncePerProcess(t *testing.T) {
 func TestLeaderResignsOnlyIfAnotherCoordinatorReachesTheStoresThatItDoesNot(t *testing.T) {
 	runLeader(t, func(l *testLeader) {
 		transferCount, listNodes := 0, l.config.ListNodes
-		l.config.TransferLeadership = func(context.Context) error { transferCount++; return nil }
+		l.config.TransferLeadership = func(context.Context, []string) error { transferCount++; return nil }
 		l.config.ListNodes = func() (names, _ map[string]string) {
 			names, _ = listNodes()
 			names["coordinator-1"], names["coordinator-2"] = "coordinator-1", "coordinator-2"
@@ -194,20 +192,28 @@ func TestLeaderResignsOnlyIfAnotherCoordinatorReachesTheStoresThatItDoesNot(t *t
 	})
 }
 
-func TestLeaderResignsIfItReachesOnlyOneOfTheStoresThatAnotherCoordinatorReaches(t *testing.T) {
-	runLeader(t, func(l *testLeader) {
-		failure, listNodes := errors.New("the leader has kept its role for a minute"), l.config.ListNodes
-		l.config.TransferLeadership = func(context.Context) error { failure = nil; return nil }
-		l.config.ListNodes = func() (names, _ map[string]string) {
-			names, _ = listNodes()
-			names["coordinator-1"], names["coordinator-2"] = "coordinator-1", "coordinator-2"
-			return names, map[string]string{"coordinator-1": "", "coordinator-2": ""}
-		}
-		for index := 1; index < storeCount; index++ {
-			l.delays[fmt.Sprint("aggregator-", index)] = time.Hour
-		}
-		l.reports["coordinator-1"], l.reports["coordinator-2"] = placement.Report{ReachedStoreCount: 1}, placement.Report{ReachedStoreCount: storeCount}
-		l.runFor(time.Minute)
-		knownbug.ExpectFailure(t, "A leader that reaches only some of the stores keeps its role", failure)
-	})
+func TestLeaderResignsIfItLacksSeveralStoresThatAnotherCoordinatorReaches(t *testing.T) {
+	for _, example := range []struct {
+		answerCount, heartbeatCount int
+		expected                    []string
+	}{{1, 1, []string{"coordinator-3"}}, {storeCount - 2, 0, []string{"coordinator-3"}}, {storeCount - 1, storeCount - 1, nil}, {1, storeCount, nil}} {
+		runLeader(t, func(l *testLeader) {
+			var successors []string
+			listNodes := l.config.ListNodes
+			l.config.Name, l.config.TransferLeadership = "coordinator-1", func(_ context.Context, names []string) error { successors = names; return nil }
+			l.config.ListNodes = func() (names, _ map[string]string) {
+				names, _ = listNodes()
+				names["coordinator-1"], names["coordinator-2"], names["coordinator-3"] = "coordinator-1", "coordinator-2", "coordinator-3"
+				return names, map[string]string{"coordinator-1": "", "coordinator-2": "", "coordinator-3": ""}
+			}
+			for index := example.answerCount; index < storeCount; index++ {
+				l.delays[fmt.Sprint("aggregator-", index)] = time.Hour
+			}
+			for name, count := range map[string]int{"coordinator-1": example.heartbeatCount, "coordinator-2": storeCount - 1, "coordinator-3": storeCount} {
+				l.reports[name] = placement.Report{ReachedStoreCount: count}
+			}
+			l.runFor(time.Minute)
+			require.Equal(t, example.expected, successors, example)
+		})
+	}
 }

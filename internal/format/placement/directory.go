@@ -26,7 +26,8 @@ type Store struct {
 	IsUnavailable bool `json:"is_unavailable,omitzero"`
 	// IsAbandoned is true once that has lasted so long that the other stores of its replica should fetch its payloads.
 	IsAbandoned bool `json:"is_abandoned,omitzero"`
-	// IsSlow is true for a while after the store was late in a merge or in an answer to the leader.
+	// IsSlow is true for a while after the store was late in a merge or in an answer to the leader, and while its LinkMbit would hold
+	// all uploads back.
 	IsSlow bool `json:"is_slow,omitzero"`
 	// IsLeaving is true for a store that is being removed, and IsDrained once the other stores of its replica have its payloads.
 	IsLeaving bool `json:"is_leaving,omitzero"`

@@ -108,6 +108,7 @@ func (d Directory) PlanRevision(observation Observation) (next Directory, isChan
 		return store.IsDrained && !hasResponded && successors[store.Name] == ""
 	})
 	slices.SortFunc(next.Stores, func(left, right Store) int { return cmp.Compare(left.Name, right.Name) })
+	next = next.markLowLinks()
 	return next, next.ReplicaCount != d.ReplicaCount || !slices.Equal(next.Stores, d.Stores)
 }
 

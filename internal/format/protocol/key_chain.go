@@ -106,10 +106,9 @@ func (c KeyChain) listKeys() (keys []ed25519.PublicKey) {
 // CheckSigner accepts the key that has signed the manifest of version, and every later key. A manifest that no epoch
 // covers is from the newest key.
 func (c KeyChain) CheckSigner(signer ed25519.PublicKey, run RunID, version uint32) error {
-	coversVersion := func(last ManifestReference) bool { return last.Run == run && last.Version >= version }
 	isCovered := false
 	for _, epoch := range c.epochs {
-		if !isCovered && slices.ContainsFunc(epoch.LastManifests, coversVersion) {
+		if last, isFound := epoch.FindLastManifest(run); !isCovered && isFound && last.Version >= version {
 			if isCovered = true; signer.Equal(epoch.PreviousKey) || (epoch.PreviousKey == nil && signer.Equal(c.ClusterKey)) {
 				return nil
 			}
@@ -127,8 +126,8 @@ func (c KeyChain) CheckSigner(signer ed25519.PublicKey, run RunID, version uint3
 // checkManifest is CheckSigner for a manifest or its excerpt. It reports whether an epoch states that manifest's digest.
 func (c KeyChain) checkManifest(signer ed25519.PublicKey, manifest ManifestReference) (isStated bool, _ error) {
 	for _, epoch := range c.epochs {
-		for _, last := range epoch.LastManifests {
-			if last.Run == manifest.Run && last.Version == manifest.Version && last.Digest != manifest.Digest {
+		if last, isFound := epoch.FindLastManifest(manifest.Run); isFound {
+			if last.Version == manifest.Version && last.Digest != manifest.Digest {
 				return false, fmt.Errorf("version %d of run %s has manifest %s, but the authority has signed %s", last.Version, last.Run, manifest.Digest, last.Digest)
 			}
 			isStated = isStated || last == manifest

@@ -6,8 +6,12 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/sha512"
+	"crypto/subtle"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"sparsemerge/internal/format/digest"
 )
@@ -25,7 +29,8 @@ const (
 	// EventSigningKeyRotated is the audit event of a KeyEpoch.
 	EventSigningKeyRotated = "signing_key_rotated"
 
-	keyEpochContext = "sparsemerge key epoch\n"
+	keyEpochContext      = "sparsemerge key epoch\n"
+	referenceMaskContext = "sparsemerge manifest mask\n"
 )
 
 // KeyEpoch replaces the key that signs descriptors, receipts and manifests.
@@ -36,7 +41,7 @@ type KeyEpoch struct {
 	Key    ed25519.PublicKey `json:"key"`
 	// PreviousKey is absent if it is the invitation's ClusterKey.
 	PreviousKey ed25519.PublicKey `json:"previous_key,omitempty"`
-	// LastManifests has the last manifest of each run of which PreviousKey has signed one.
+	// LastManifests has the last manifest of each run of which PreviousKey has signed one. That of a run for some members is masked.
 	LastManifests []ManifestReference `json:"last_manifests,omitempty"`
 	// Revocations were in force when the private key was sent, so none of their subjects has it.
 	Revocations Revocations `json:"revocations,omitempty"`
@@ -47,6 +52,29 @@ type ManifestReference struct {
 	Run     RunID         `json:"run"`
 	Version uint32        `json:"version"`
 	Digest  digest.Digest `json:"digest"`
+}
+
+// MaskReference hides reference from everybody who does not know its run's id. The masks differ with the epoch's previousKey.
+func MaskReference(reference ManifestReference, previousKey ed25519.PublicKey) ManifestReference {
+	mask := sha512.Sum512(slices.Concat([]byte(referenceMaskContext), reference.Run[:], previousKey))
+	subtle.XORBytes(reference.Digest[:], reference.Digest[:], mask[32:])
+	return ManifestReference{Run: RunID(mask[:16]), Version: reference.Version ^ binary.LittleEndian.Uint32(mask[16:]), Digest: reference.Digest}
+}
+
+// FindLastManifest returns the unmasked element of LastManifests for run.
+func (e KeyEpoch) FindLastManifest(run RunID) (_ ManifestReference, isFound bool) {
+	maskedRun := MaskReference(ManifestReference{Run: run}, e.PreviousKey).Run
+	for _, last := range e.LastManifests {
+		if last.Run == maskedRun {
+			last.Run = run
+			last = MaskReference(last, e.PreviousKey) // Masking twice restores the version and the digest.
+			last.Run = run
+		}
+		if last.Run == run {
+			return last, true
+		}
+	}
+	return ManifestReference{}, false
 }
 
 // SignedKeyEpoch is a KeyEpoch with the authority's ECDSA signature over the signing context and the compact body.

@@ -22,6 +22,11 @@ const (
 )
 
 // GetResumeTimeout returns how long an interrupted upload stays resumable. It grows with uploadDuration, which a restart would lose.
-func GetResumeTimeout(uploadDuration time.Duration) time.Duration {
-	return min(max(2*uploadDuration, 5*time.Second), 5*time.Minute)
+// The operator's files get the maximum, because they can be gigabytes, and no round waits for them.
+func GetResumeTimeout(uploadDuration time.Duration, isOperator bool) time.Duration {
+	const maximumTimeout = 5 * time.Minute
+	if isOperator {
+		return maximumTimeout
+	}
+	return min(max(2*uploadDuration, 5*time.Second), maximumTimeout)
 }

@@ -52,6 +52,8 @@ type Refusal struct { //nolint:errname // It is a wire message first, and an err
 	Message string `json:"message"`
 	// RetrySeconds, unless 0, is the least time before the client repeats the request at the same server, which is busy.
 	RetrySeconds float64 `json:"retry_seconds,omitempty"`
+	// IsCutOff marks the CodeUnavailable of an aggregator that reaches no majority of the coordinators, and so serves nobody.
+	IsCutOff bool `json:"is_cut_off,omitzero"`
 }
 
 // NewRefusal returns a refusal with a formatted message.

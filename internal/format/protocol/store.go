@@ -31,7 +31,7 @@ type StoreStatus struct {
 	Problem string `json:"problem,omitempty"`
 	// IsUnreachable is true if Problem is the error of the request to the store.
 	IsUnreachable bool `json:"is_unreachable,omitzero"`
-	// IntakeLinkMbit is the store's link_mbit if it is paced and takes uploads, or 0. The lowest one limits all uploads.
+	// IntakeLinkMbit is the store's link_mbit if it is paced and takes uploads unless it is slow, or 0.
 	IntakeLinkMbit float64 `json:"intake_link_mbit,omitzero"`
 	// UnreachablePeers are the names of the available stores that this one cannot reach.
 	UnreachablePeers []string `json:"unreachable_peers,omitempty"`

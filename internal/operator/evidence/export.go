@@ -25,6 +25,8 @@ const downloadConcurrency = 16
 type ExportOptions struct {
 	Run     protocol.RunID
 	Version uint32
+	// GetNewestVersion, unless nil, lets a later version replace Version if that expires during the export.
+	GetNewestVersion func(context.Context) (uint32, error)
 	// RoundCount is how many of the newest rounds get their deltas and updates, as far as they are retained.
 	RoundCount uint32
 	// IncludesUpdates needs a client with the operator's certificate.
@@ -55,28 +57,11 @@ func ExportEvidence(ctx context.Context, cluster *client.Client, directory strin
 			return index, err
 		}
 	}
-	index = Index{FormatVersion: formatVersion, Run: e.Run, Version: e.Version, Receipts: e.Receipts}
-	if e.Member == 0 {
-		source, err := cluster.LeaseBlobs(ctx)
-		if err != nil {
-			return index, err
-		}
-		defer source.EndLease()
-		e.versions = source
-	}
-	start := e.findRetainedVersion(ctx, e.Version-min(e.Version, e.RoundCount))
-	if err := e.exportManifests(ctx, start+1, e.Version+1, e.manifests); err != nil {
-		return index, err
-	}
-	for ; ; start = e.findRetainedVersion(ctx, start+1) {
-		if index.BaseVersion, err = e.exportVersions(ctx, start); protocol.GetCode(err) != protocol.CodeGone || start == e.Version {
-			break
-		}
+	index, err = e.exportExpiringParts(ctx)
+	for attemptCount := 1; protocol.GetCode(err) == protocol.CodeGone && e.advanceVersion(ctx, attemptCount > 1); attemptCount++ {
+		index, err = e.exportExpiringParts(ctx)
 	}
 	if err != nil {
-		return index, err
-	}
-	if index.LastUnsummedRound, err = e.exportUpdates(ctx, start); err != nil {
 		return index, err
 	}
 	// What does not expire comes last.
@@ -93,6 +78,51 @@ func ExportEvidence(ctx context.Context, cluster *client.Client, directory strin
 		return index, fmt.Errorf("encode %s: %w", indexFile, err)
 	}
 	return index, durable.WriteFile(e.getPath(indexFile), content)
+}
+
+// exportExpiringParts downloads the checkpoint, the deltas and the updates, with their manifests.
+func (e *exporter) exportExpiringParts(ctx context.Context) (index Index, err error) {
+	index = Index{FormatVersion: formatVersion, Run: e.Run, Version: e.Version, Receipts: e.Receipts}
+	if e.Member == 0 {
+		source, err := e.client.LeaseBlobs(ctx)
+		if err != nil {
+			return index, err
+		}
+		defer source.EndLease()
+		e.versions = source
+	}
+	start := e.findRetainedVersion(ctx, e.Version-min(e.Version, e.RoundCount))
+	if err := e.exportManifests(ctx, start+1, e.Version+1, e.manifests); err != nil {
+		return index, err
+	}
+	for ; ; start = e.findRetainedVersion(ctx, start+1) {
+		if index.BaseVersion, err = e.exportVersions(ctx, start); protocol.GetCode(err) != protocol.CodeGone || start == e.Version {
+			break
+		}
+	}
+	if err == nil {
+		index.LastUnsummedRound, err = e.exportUpdates(ctx, start)
+	}
+	return index, err
+}
+
+// advanceVersion reports whether it has replaced the expired e.Version. With needsCheckpointOnly it selects the newest
+// checkpoint and no round, because a single download that has begun does not expire, however slow the link is.
+func (e *exporter) advanceVersion(ctx context.Context, needsCheckpointOnly bool) bool {
+	if e.GetNewestVersion == nil {
+		return false
+	}
+	version, err := e.GetNewestVersion(ctx)
+	if err == nil && needsCheckpointOnly {
+		var plan protocol.DownloadPlan
+		plan, err = e.client.GetPlan(ctx, e.Run, version, nil)
+		version, e.RoundCount = plan.BaseVersion, 0
+	}
+	if err != nil || version <= e.Version { // The caller reports the expiry.
+		return false
+	}
+	e.Version = version
+	return true
 }
 
 // findRetainedVersion returns the oldest retained version from start on, or e.Version. Later requests report any other error.

@@ -24,7 +24,9 @@ import (
 
 // startSupervisedServer returns a function that opens a connection. A request's User-Agent names its peer.
 func startSupervisedServer(t *testing.T, handler http.HandlerFunc) (dial func() net.Conn) {
-	inner := &supervisor{lifetime: t.Context(), handler: handler, identifyPeer: func(state *tls.ConnectionState) identity.Peer { return identity.Peer{Name: state.ServerName} }}
+	inner := &supervisor{lifetime: t.Context(), handler: handler, identifyPeer: func(state *tls.ConnectionState) identity.Peer {
+		return identity.Peer{Name: state.ServerName, Role: map[string]identity.Role{"operator": identity.RoleOperator}[state.ServerName]}
+	}}
 	supervised := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		request.TLS = &tls.ConnectionState{ServerName: request.UserAgent()}
 		inner.ServeHTTP(writer, request)
@@ -101,6 +103,21 @@ func TestUploadResumesAtAnyReceivedOffset(t *testing.T) {
 	}
 }
 
+func TestOnlyTheOperatorsUploadResumesAfterAnOutageOfMinutes(t *testing.T) {
+	content := createContent(2000)
+	for peer, expectedStatus := range map[string]int{"operator": http.StatusOK, "member": protocol.CodeIncomplete.GetHTTPStatus()} {
+		synctest.Test(t, func(t *testing.T) {
+			dial := startSupervisedServer(t, echoBody)
+			first := startAttempt(dial(), peer, content, 0, 1000)
+			first.requireConfirmation(t, 1000)
+			require.NoError(t, first.Close())
+			time.Sleep(4 * time.Minute)
+			status, _, _ := startAttempt(dial(), peer, content, 1000, len(content)).readResponse(t)
+			require.Equal(t, expectedStatus, status)
+		})
+	}
+}
+
 func TestUploadDoesNotResumeWithAGapOrForAnotherPeer(t *testing.T) {
 	content := createContent(2000)
 	synctest.Test(t, func(t *testing.T) {
@@ -125,7 +142,7 @@ func TestHandlerEndsWithAnUploadThatCannotResume(t *testing.T) {
 		isInterrupted    bool
 		expectedDuration time.Duration
 	}{
-		"incomplete": {1000, false, protocol.GetResumeTimeout(0)}, "interrupted": {1000, true, 0}, "complete": {2000, false, 0},
+		"incomplete": {1000, false, protocol.GetResumeTimeout(0, false)}, "interrupted": {1000, true, 0}, "complete": {2000, false, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -19,8 +19,9 @@ import (
 // upload is the state of a resumable request. Its handler runs once, reads the bodies of all attempts as one, and answers
 // the last attempt. So resumption stores no bytes, and no handler is aware of it.
 type upload struct {
-	size      int64
-	startTime time.Time
+	size       int64
+	startTime  time.Time
+	isOperator bool
 	// hasReturned is valid once finished is closed. It is false after a panic of the handler.
 	hasReturned bool
 	// ctx is the handler's context. interrupted closes when the handler sets a read deadline, and finished when it returns.
@@ -57,7 +58,7 @@ func (s *supervisor) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	key := uploadKey{peer.Name, string(peer.MemberKey), request.Method, request.RequestURI, id}
 	current := newAttempt(writer, request, offset)
 	if isStart {
-		s.startUpload(s.setPriority(s.lifetime, peer), key, current, request)
+		s.startUpload(s.setPriority(s.lifetime, peer), key, peer.Role == identity.RoleOperator, current, request)
 	} else if found, _ := s.uploads.Load(key); err != nil || found == nil || !found.(*exchange).resumeUpload(current, request) {
 		writer.Header().Set("Content-Type", "application/json")
 		writer.WriteHeader(protocol.CodeIncomplete.GetHTTPStatus())
@@ -80,10 +81,10 @@ func (s *supervisor) setPriority(ctx context.Context, peer identity.Peer) contex
 	return ctx
 }
 
-func (s *supervisor) startUpload(ctx context.Context, key uploadKey, first *attempt, request *http.Request) {
+func (s *supervisor) startUpload(ctx context.Context, key uploadKey, isOperator bool, first *attempt, request *http.Request) {
 	ctx, cancel := context.WithCancel(ctx)
 	started := &exchange{attempt: first, upload: &upload{
-		size: request.ContentLength, startTime: time.Now(), ctx: ctx, cancel: cancel,
+		size: request.ContentLength, startTime: time.Now(), isOperator: isOperator, ctx: ctx, cancel: cancel,
 		interrupted: make(chan struct{}), finished: make(chan struct{}),
 	}}
 	s.uploads.Store(key, started)
@@ -143,7 +144,7 @@ func (u *upload) waitForReplacement(failed *attempt) bool {
 		return true
 	case <-u.interrupted:
 	case <-u.ctx.Done():
-	case <-time.After(protocol.GetResumeTimeout(time.Since(u.startTime))):
+	case <-time.After(protocol.GetResumeTimeout(time.Since(u.startTime), u.isOperator)):
 	}
 	return false
 }

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"sparsemerge/internal/format/digest"
@@ -124,6 +125,14 @@ func (s *Store) RestoreFromFile(name digest.Digest) error {
 		return err
 	}
 	return staged.CommitBlob()
+}
+
+// CheckFreeSpace fails with ErrWriteFailed if size bytes do not fit. Unlike a failed write, that fills no disk, and PollHealth does not report it.
+func (s *Store) CheckFreeSpace(size int64) error {
+	if size > 0 && !s.HasFreeSpace(uint64(size)) {
+		return fmt.Errorf("%w: %w for %d bytes", ErrWriteFailed, syscall.ENOSPC, size)
+	}
+	return nil
 }
 
 // ProbeWrite writes and deletes a small file. PollHealth does not report its failure.

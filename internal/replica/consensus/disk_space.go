@@ -49,3 +49,24 @@ func (c *Core) computeReclaimedBytes(retained []digest.Digest) (byteCount int64)
 	}
 	return byteCount
 }
+
+func (c *Core) getRefusedBlob() (name digest.Digest) {
+	if c.tickCount < c.election.refusalTick+blobFailureTicks && !c.config.Blobs.HasBlob(c.election.refusedBlob) {
+		name = c.election.refusedBlob
+	}
+	return name
+}
+
+// hasUnstorableEntry reports whether the log has an uncommitted entry that a majority of the voters cannot append. That entry holds
+// up all later ones, even those that would free space. Raft drops it only under a leader that lacks it, which that majority can elect.
+func (c *Core) hasUnstorableEntry() bool {
+	var refused []digest.Digest
+	voters := c.applied.membership.Voters
+	for _, id := range voters {
+		if name := c.election.health[id].RefusedBlob; !name.IsZero() && !c.isSilent(id) {
+			refused = append(refused, name)
+		}
+	}
+	return len(refused) > len(voters)/2 && slices.ContainsFunc(listEntryBlobs(c.config.Disk.listEntriesAfter(c.node.BasicStatus().GetCommit())),
+		func(name digest.Digest) bool { return slices.Contains(refused, name) })
+}

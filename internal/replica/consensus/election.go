@@ -38,6 +38,9 @@ type electionState struct {
 
 	blobFailure     error
 	blobFailureTick int
+	// refusedBlob is the last blob of a leader's message that the disk has refused, at refusalTick.
+	refusedBlob digest.Digest
+	refusalTick int
 	// healthyTick is the last tick without a disk error.
 	healthyTick int
 	// blobOperation has been the oldest operation of the blob store since blobOperationTick.
@@ -123,6 +126,13 @@ func (c *Core) tickElection() {
 	if c.drainReady(); c.role == raft.StateLeader && c.isIsolated() {
 		c.advanceTerm(c.term + 1) // Raft's own check takes much longer, while the heartbeats prevent an election
 		c.broadcastHealth()
+	}
+	if c.hasUnstorableEntry() {
+		if c.role == raft.StateLeader {
+			c.config.Logger.Warn("stepping down because the disks of a majority refuse the blob of an uncommitted entry")
+			c.stepDown()
+		}
+		election.countdown = 2*c.getElectionTicks() + c.getCampaignStagger() // A replica without that entry must win.
 	}
 	if c.role == raft.StateLeader {
 		c.node.Tick()

@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 // The command is on three of five disks. Two become undetectably old, and the third fills up before it stores the commit index.
@@ -172,8 +170,8 @@ func TestLargeSnapshotIsSentAgainOnlyAfterItsTransferTimeOrADisconnection(t *tes
 
 // The disks fill before the leader learns that they are low on space, so the entry with a blob reaches its log.
 func TestCommandWithoutBlobsCommitsAfterAnEntryThatNoMajorityCanStore(t *testing.T) {
-	checkCommit := func(hasPendingEntry bool) error {
-		s := newSimulator(1, 3)
+	checkCommit := func(seed uint64, replicaCount, fullCount int, hasPendingEntry bool) error {
+		s := newSimulator(seed, replicaCount)
 		leader, followers := s.startCluster(t)
 		s.lastRequestID++
 		command, failure := s.lastRequestID, errors.New("the command without blobs has no result")
@@ -181,7 +179,7 @@ func TestCommandWithoutBlobsCommitsAfterAnEntryThatNoMajorityCanStore(t *testing
 			replica.disk.blobs[getCommandBlob(command)] = true
 			defer replica.PinBlobs(getCommandBlob(command))()
 		}
-		for _, follower := range followers {
+		for _, follower := range followers[len(followers)-fullCount:] {
 			follower.isDiskFull, follower.hasLogReserve = true, true
 		}
 		if hasPendingEntry {
@@ -198,6 +196,10 @@ func TestCommandWithoutBlobsCommitsAfterAnEntryThatNoMajorityCanStore(t *testing
 		})
 		return failure
 	}
-	require.NoError(t, checkCommit(false))
-	knownbug.ExpectFailure(t, "Disks that fill during a publication block every command", checkCommit(true))
+	require.NoError(t, checkCommit(1, 3, 2, false))
+	for seed := range uint64(10) {
+		for _, counts := range [][2]int{{3, 2}, {5, 3}, {5, 4}} {
+			require.NoError(t, checkCommit(1+seed, counts[0], counts[1], true), "seed %d, %d of %d disks", 1+seed, counts[1], counts[0])
+		}
+	}
 }

@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"sparsemerge/internal/format/digest"
 )
 
 const (
@@ -34,6 +36,8 @@ type Health struct {
 	HasLostBlobs bool
 	// IsLowOnSpace is as in Config.
 	IsLowOnSpace bool
+	// RefusedBlob, unless zero, is a blob of the leader's entries that the disk has refused within blobFailureTicks.
+	RefusedBlob digest.Digest
 	// ExtraTimeout is as in Status.
 	ExtraTimeout time.Duration
 	// Measurement is the latest one of the replica. The followers repeat that of the leader.
@@ -95,7 +99,7 @@ func (c *Core) broadcastHealth() {
 	health := Health{
 		Eligible: c.recovery == nil && c.getDiskError() == nil, Isolated: c.isIsolated(), ExtraTimeout: c.getExtraTimeout(),
 		HoldingSnapshot: c.isHoldingSnapshot() && !c.isDiskHung(), HasLostBlobs: c.repairs.lostCount > 0, Measurement: c.measurement.Measurement,
-		IsLowOnSpace: c.config.IsLowOnSpace(),
+		IsLowOnSpace: c.config.IsLowOnSpace(), RefusedBlob: c.getRefusedBlob(),
 	}
 	for _, id := range c.listPeers() {
 		health.ReceiverIsSilent = c.isSilent(id)

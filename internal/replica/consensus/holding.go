@@ -185,6 +185,9 @@ func (c *Core) CompleteFetch(name digest.Digest, err error) {
 		c.skipLostBlob(name)
 	}
 	if index := slices.IndexFunc(c.holding.messages, func(held *heldMessage) bool { return held.isMissing(name) }); index >= 0 {
+		if errors.Is(err, ErrDiskFailed) {
+			c.election.refusedBlob, c.election.refusalTick = name, c.tickCount
+		}
 		c.dropHeldMessages(index)
 	}
 	if c.isOfferMissing(name) {

@@ -114,6 +114,15 @@ func (t *Transport) serveCommandOffer(writer http.ResponseWriter, request *http.
 		names[index] = candidate.Digest
 	}
 	defer t.config.Store.PinBlobs(names...)()
+	var missingSize int64
+	for _, candidate := range offered {
+		if !t.config.Store.HasBlob(candidate.Digest) {
+			missingSize += candidate.Size
+		}
+	}
+	if err := t.config.Store.CheckFreeSpace(missingSize); err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(request.Context())
 	group.SetLimit(offerConcurrency)
 	for _, candidate := range offered {
