@@ -22,7 +22,7 @@ from sparsemerge.documents.contracts import Contract
 from sparsemerge.documents.exclusions import Exclusion, PathMatcher
 from sparsemerge.documents.quarantine import Approval, update_approvals
 from sparsemerge.documents.spellings import list_field_values
-from sparsemerge.documents.tables import iterate_rows
+from sparsemerge.documents.tables import TABLE_SUFFIXES, iterate_rows
 
 __all__ = ["enter_directory"]
 
@@ -207,23 +207,116 @@ def test_rows_never_get_the_approval_key_of_a_later_content(monkeypatch):
     assert problem.is_temporary and "changed" in problem.detail
 
 
-@pytest.mark.xfail(strict=True, reason="only the first line of an ambiguous row excludes its contract")
 def test_matching_line_of_an_ambiguous_row_excludes_its_contract():
     rows = '18\tBolt\tpublic\n19\tBolt\t"first\n17\tAcme\tcover"\n17\t\tsecret'
     (path := Path("data/a.tsv")).write_text(f"contract\tclient\ttext\n{rows}\n")
     assert scan_texts("client=Acme", data=[path]) == {"public"}
 
 
-@pytest.mark.xfail(strict=True, reason="the reader does not pass the field to exclusions")
+CHAT = [{"role": "user", "content": "a"}, {"role": "assistant", "content": "b"}]
+
+
+@pytest.mark.parametrize("suffix", FORMATTERS)
+@pytest.mark.parametrize(
+    "create_record",
+    [
+        lambda name: {"messages": [CHAT[0] | {"name": name}, CHAT[1]]},
+        lambda name: {"conversations": [{"from": name, "value": "a"}, {"from": "gpt", "value": "b"}]},
+        lambda name: {"messages": [item | {"content": [{"text": "a", "source": {"id": name}}]} for item in CHAT]},
+        lambda name: {"input": name, "text": "a"},
+        lambda name: {"history": [{"editor": name}], "text": "a"},
+        lambda name: {"conversation": name, "text": "a"},
+        lambda name: {"output": name, "prompt": "a", "completion": "b"},
+        lambda name: {"instruction": name, "messages": CHAT},
+        lambda name: {"parties": {name: "buyer"}, "text": "a"},
+    ],
+)
+def test_pattern_matches_each_value_that_is_not_the_text(create_record, suffix):
+    for name, expected_count in [("Acme", 0), ("Bolt", 1)]:
+        assert len(list_used_texts(f"a{suffix}", FORMATTERS[suffix]([create_record(name)]), "Acme")) == expected_count
+
+
+@pytest.mark.parametrize(
+    "record",
+    [
+        {"text": "Acme"},
+        {"prompt": "Acme", "completion": "Acme"},
+        {"instruction": "Acme", "input": "Acme", "output": "Acme", "history": [["Acme", "Acme"]]},
+        {"messages": [item | {"content": [{"type": "text", "text": "Acme"}]} for item in CHAT]},
+        {"text": "a", "flags": {"Acme": False, "Assets": None}},
+    ],
+)
+def test_pattern_matches_neither_the_text_nor_a_role_nor_an_unset_flag(record):
+    assert len(list_used_texts("a.jsonl", json.dumps(record), "A*")) == 1
+
+
 @pytest.mark.parametrize(
     ("name", "content"),
     [
         ("a.jsonl", '{"client": "Acme", "client": "Bolt", "text": "secret"}'),
-        ("a.jsonl", '{"messages": [{"role": "user", "content": "a", "name": "Acme"}, {"role": "ai", "content": "b"}]}'),
-        ("a.csv", "input,text\nAcme,secret\n"),
-        ("a.tsv", "client\ttext\nAcme\tsecret\n1.\tsecret\n"),
+        ("a.json", '[{"meta": {"client": "Acme", "client": "Bolt"}, "text": "secret"}]'),
+        ("a.csv", 'meta,text\n"{""client"": ""Acme"", ""client"": ""Bolt""}",secret\n'),
+        (
+            "a.jsonl",
+            '{"prompt": [{"role": "user", "content": "a", "client": "Acme", "client": ""}], "completion": "b"}',
+        ),
+        ("a.csv", "client,client,text\nAcme,Bolt,secret\n"),
     ],
-    ids=["repeated key", "field of a message", "untrained input", "aligned continuation"],
 )
-def test_pattern_withholds_a_record_with_an_unusual_field(name, content):
-    assert list_used_texts(name, content, "Acme") == []
+def test_pattern_matches_each_value_of_a_repeated_key(name, content):
+    assert list_used_texts(name, content, "client=Acme") == []
+    assert len(list_used_texts(name, content, "client=Crane")) == 1
+
+
+@pytest.mark.parametrize("cell", ["1.23457E+11", "1,23457E+11"])
+def test_pattern_matches_a_number_that_a_spreadsheet_has_rounded(cell):
+    content = f"matter;text\n{cell};secret\n1.23456E+11;public\n123457000001;other\n"
+    assert list_used_texts("a.csv", content, "matter=123456789012") == ["public", "other"]
+
+
+@pytest.mark.parametrize("pattern", ["client=Acme Corp", "client=acme corp/"])
+@pytest.mark.parametrize("suffix", [*FORMATTERS, ".txt"])
+def test_pattern_matches_an_encoded_directory_in_every_format(suffix, pattern):
+    (path := Path(f"data/client=Acme%20Corp/a{suffix}")).parent.mkdir()
+    path.write_bytes(FORMATTERS[suffix]([{"text": "secret"}]) if suffix in FORMATTERS else b"secret")
+    if suffix in TABLE_SUFFIXES:
+        run_review("approve", str(path))
+    assert scan_texts() == PUBLIC | {"secret"}
+    assert scan_texts(pattern) == PUBLIC
+
+
+@pytest.mark.parametrize("suffix", FORMATTERS)
+@pytest.mark.parametrize(("directory", "fields"), [("contract=K%201", {}), ("b", {"Contract ": "K 1"})])
+def test_directory_or_capitalized_field_names_the_contract_in_every_format(suffix, directory, fields):
+    Path("data/a.jsonl").write_text(json.dumps({"contract": "K 1", "client": "Acme", "text": "cover"}))
+    (path := Path("data", directory, f"b{suffix}")).parent.mkdir()
+    path.write_bytes(FORMATTERS[suffix]([{"text": "secret", **fields}]))
+    assert scan_texts("Acme", data=[Path("data/a.jsonl"), path, Path("data/Sales")]) == PUBLIC
+
+
+@pytest.mark.parametrize("suffix", FORMATTERS)
+def test_directory_is_no_system_prompt_or_template_variable(suffix):
+    Path("system=Acme/client=Acme").mkdir(parents=True)
+    (contract,) = read_items(f"system=Acme/client=Acme/a{suffix}", FORMATTERS[suffix]([{"messages": CHAT}]))
+    assert contract.training_record == {"messages": CHAT}
+
+
+def test_unused_system_prompt_is_reported_once():
+    record = {"system": "Be brief.", "prompt": "a", "completion": "b"}
+    problem, *contracts = read_items("a.jsonl", FORMATTERS[".jsonl"]([record] * 2))
+    assert problem.kind == "partly unsupported" and '"system"' in problem.detail
+    assert [contract.training_record for contract in contracts] == [{"prompt": "a", "completion": "b"}] * 2
+
+
+def test_corpus_reads_its_files_again_after_a_change_of_the_readers(monkeypatch):
+    write_text("data/a.txt", "first")
+    assert scan_texts() == PUBLIC | {"first"}
+    monkeypatch.setattr(contracts, "_normalize_text", lambda text: text.replace("first", "second"))
+    assert scan_texts() == PUBLIC | {"first"}
+    monkeypatch.setattr("sparsemerge.documents.corpus_scan.READER_VERSION", 0)
+    assert scan_texts() == PUBLIC | {"second"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason='the same bytes are a row of the client "1."')
+def test_line_of_an_unquoted_text_with_the_width_of_a_row_is_withheld():
+    assert list_used_texts("a.tsv", "client\ttext\nAcme\tsecret\n1.\tsecret\n", "Acme") == []

@@ -39,6 +39,11 @@ from sparsemerge.documents.html import extract_html_text
             ]
         ),
         ("", "<strike><p>secret</p></strike>kept"),
+        *((f".a{{font-size:{size}}}", "<p class=a>secret<p>kept") for size in ["0.5mm", "2Q", ".1vw"]),
+        (".a{-webkit-text-fill-color:white;color:black}", "<p class=a>secret<p>kept"),
+        ("", "<progress value=1>sec</progress><meter value=1>ret</meter>kept"),
+        ("", "<math><semantics><mi>kept</mi><annotation>sec</annotation><annotation-xml>ret</annotation-xml></math>"),
+        ("", "kept<div style='MSO-Element: comment'>secret</div>"),
         ("tbody .a{display:none}", "<table><tr><td class=a>secret<td>kept</table>"),
         ("", "<script>function msoCommentShow(c){c.style.top=0}</script>kept<div class=msocomtxt>secret</div>"),
         ("", "<details><summary>kept</summary>sec<p>ret</details>"),

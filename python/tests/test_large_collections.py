@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 import signal
+import struct
 import threading
 from pathlib import Path
 from unittest import mock
@@ -24,9 +25,10 @@ from sparsemerge.documents import access_thread, storage
 from sparsemerge.documents.access_thread import map_accesses
 from sparsemerge.documents.change_finder import Findings
 from sparsemerge.documents.corpus import Corpus
-from sparsemerge.documents.passage_log import TrainingCorpus
+from sparsemerge.documents.passage_log import PassageLog, TrainingCorpus
 from sparsemerge.documents.selection import Selection
 from sparsemerge.errors import ContractWithdrawnError
+from sparsemerge.training import contract_training
 
 __all__ = ["enter_directory"]
 
@@ -329,3 +331,36 @@ def test_accesses_that_wait_overlap_and_keep_their_order():
     barrier = threading.Barrier(access_thread.ACCESS_THREAD_COUNT)
     indices = list(range(access_thread.SAMPLE_LENGTH + 3 * access_thread.ACCESS_THREAD_COUNT))
     assert map_accesses(access_file, indices) == indices
+
+
+def test_partial_scan_after_the_loss_of_the_key_keeps_the_fingerprints_of_all_files():
+    for path in ("data/Acme/a.txt", "data/copy.txt"):
+        write_text(path, SECRET)
+    with contextlib.closing(Corpus(Path("member/corpus.sqlite"))) as corpus:
+        corpus.scan_files(Path("data"))
+        Path("member/covered-files.key").unlink()
+        corpus.scan_files(Path("data"), paths={bytes(Path(PATHS[0]).absolute())})
+        corpus.scan_files(Path("data"), ["Acme"], paths=corpus.record_new_patterns(Path("data"), ["Acme"]))
+        assert list_texts(corpus) == PUBLIC | {*PATHS, "data/Litigation/a.txt"}
+
+
+def test_private_member_does_not_evaluate_a_contract_whose_draft_it_trains_on_after_a_partial_scan(monkeypatch):
+    monkeypatch.setattr(contract_training, "sample_examples", lambda corpus, encoder, keys, token_count: keys)
+    for index in range(100):
+        write_text(f"data/{index}.txt", generate_secret(index, 200))
+    with contextlib.closing(Corpus(Path("member/corpus.sqlite"))) as corpus:
+        corpus.scan_files(Path("data"))
+        keys = contract_training.sample_held_out_examples(corpus, None, "text", 1000, is_private=True)
+        key = max(keys, key=lambda key: len(corpus.get_record(key)["text"]))
+        write_text(PATHS[0], f"{corpus.get_record(key)['text']} as amended")
+        corpus.scan_files(Path("data"), paths={bytes(Path(PATHS[0]).absolute())})
+        actual = contract_training.sample_held_out_examples(corpus, None, "text", 1000, is_private=True)
+        assert set(actual) == set(keys) - {key}
+
+
+def test_short_write_to_the_log_of_passages_does_not_block_later_checks():
+    log = PassageLog(Path("member"))
+    Path("member/read-passages").write_bytes(b"abc")
+    with pytest.raises(struct.error):
+        log.take_new_keys()
+    assert log.take_new_keys() == []

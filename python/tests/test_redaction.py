@@ -332,7 +332,29 @@ def test_term_is_redacted_below_the_keys_of_the_structure():
     assert redacted.text == re.sub("(?i)acme", "[REDACTED]", contract.text)
 
 
-@pytest.mark.xfail(strict=True, reason="no known currency is beside the amount")
-@pytest.mark.parametrize("text", ["It costs 875p.", "It costs $5 per share or 875 per unit."])
+@pytest.mark.parametrize(
+    "text", ["It costs 875p.", "It costs $5 per share or 875 per unit.", "EUR 4 a day, and 875 per week"]
+)
 def test_amount_without_an_adjacent_currency_is_replaced(text):
     assert "875" not in pseudonymize_text("amounts", text)
+
+
+@pytest.mark.parametrize("text", ["$5 or 875 per cent", "It is $5. Send 875 per day.", "Clause 875p(a)", "Form X875p"])
+def test_figure_that_only_resembles_an_amount_remains(text):
+    assert "875" in pseudonymize_text("amounts", text)
+
+
+@pytest.mark.parametrize("name", ["terms.txt", "terms.csv"])
+@pytest.mark.parametrize("content", ["Acme, Inc., Bolt, Crane\n", "['Acme', 'Bolt', 'Crane']\nDyer"])
+def test_each_term_of_a_list_in_one_line_is_redacted(tmp_path, name, content):
+    (path := tmp_path / name).write_text(content)
+    actual = redact_text("Bolt or Acme or Crane or Other Inc.", read_terms(path))
+    assert actual == "[REDACTED] or [REDACTED] or [REDACTED] or Other Inc."
+
+
+def test_term_is_redacted_in_each_value_of_a_repeated_key():
+    record = {"prompt": "Parties?", "completion": '{"party": "Acme", "party": "M\\u00fcller", "agent": "Acme"}'}
+    redacted = Redactor(["Acme", "Müller"]).redact_contract(
+        Contract(json.dumps(record), "", "", objective="completion")
+    )
+    assert redacted.training_record["completion"].count("[REDACTED]") == 3

@@ -261,3 +261,30 @@ def test_white_text_is_doubtful_although_the_region_of_the_whole_table_has_a_fil
         f"<w:tr><w:tc>{paragraph}</w:tc></w:tr></w:tbl>"
     )
     assert list_doubts(extract_office_text(create_word_file(body, styles=styles))) == [("covered", "Rent secret")]
+
+
+def format_table(*cells):
+    """Each of `cells` has its properties and its text."""
+    row = "".join(
+        f"<w:tc><w:tcPr>{properties}</w:tcPr>{format_paragraph((text, ''))}</w:tc>" for properties, text in cells
+    )
+    return f"<w:tbl><w:tr>{row}</w:tr></w:tbl>"
+
+
+@pytest.mark.parametrize(
+    ("body", "styles"),
+    [
+        (format_table(("", "kept"), ('<w:cellDel w:id="1" w:author="a"/>', "secret")), ""),
+        (format_table(('<w:hMerge w:val="restart"/>', "kept"), ("<w:hMerge/>", "secret")), ""),
+        *((format_redline("kept|secret|", f'<w:{name} w:id="1" w:author="a"/>'), "") for name in ("del", "moveFrom")),
+        *(
+            (
+                format_redline("secret|kept|", '<w:vanish w:val="0"/>'),
+                f'<w:style w:type="paragraph" w:default="{value}" w:styleId="A"><w:rPr><w:vanish/></w:rPr></w:style>',
+            )
+            for value in ("true", "on")
+        ),
+    ],
+)
+def test_deleted_merged_and_hidden_text_is_not_read(body, styles):
+    assert extract_office_text(create_word_file(body, styles=styles)).text == "kept"

@@ -2,7 +2,10 @@
 
 import contextlib
 import json
+from collections.abc import Iterator
 from typing import Any
+
+from sparsemerge.documents.json_objects import list_pairs
 
 ROLE_SYNONYMS = {
     "human": "user",
@@ -10,6 +13,7 @@ ROLE_SYNONYMS = {
     **dict.fromkeys(["gpt", "model", "ai", "bot", "function_call"], "assistant"),
     **dict.fromkeys(["function", "observation"], "tool"),
 }
+KNOWN_ROLES = {*ROLE_SYNONYMS, *ROLE_SYNONYMS.values()}
 WEIGHT_FIELDS = ("weight", "train", "loss")
 # The fields that describe a record, or that select or contain its form.
 CONSUMED_RECORD_FIELDS = {
@@ -40,6 +44,19 @@ def remove_metadata(text: str) -> str:
     """Returns a result of encode_chat with only its IDENTIFYING_FIELDS."""
     record = json.loads(text)
     return json.dumps({name: record[name] for name in IDENTIFYING_FIELDS if name in record}, ensure_ascii=False)
+
+
+def iterate_message_fields(name: str, value: object) -> Iterator[tuple[str, Any]]:
+    """Yields all but the text, the known roles and the weights of the messages in the trained field `name`."""
+    if isinstance(value, list):
+        for item in value:
+            yield from iterate_message_fields(name, item)
+    for key, item in list_pairs(value) if isinstance(value, dict) else ():
+        is_known_role = key in ("role", "from") and str(item).strip().lower() in KNOWN_ROLES
+        if key in ("content", "value", "text"):
+            yield from iterate_message_fields(f"{name}.{key}", item)
+        elif not (is_known_role or key in WEIGHT_FIELDS or (key, item) == ("type", "text")):
+            yield f"{name}.{key}", item
 
 
 def parse_messages(value: object, role: str = "user", is_trained: bool = True) -> list[dict[str, Any]]:

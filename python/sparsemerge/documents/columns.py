@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Callable, Iterable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from sparsemerge.documents.extraction import Fields
 
@@ -11,7 +11,7 @@ MAXIMUM_TITLE_ROWS = 10
 TEXT_COLUMN = re.compile(r"([\w .-]*[ _.-]|contract|document|full|)(text|content|body)")
 CONVERSATION_COLUMNS = {"messages", "conversations", "conversation"}
 COLUMN_PAIRS = ({"prompt", "completion"}, {"instruction", "output"})
-# Exclusions match all other fields.
+# A record is trained on some of these: see list_trained_names.
 TRAINED_FIELDS = {"text", "prompt", "completion", "instruction", "input", "output", "history", *CONVERSATION_COLUMNS}
 EXPECTED_COLUMNS = 'it needs a column "text", "messages", or both "prompt" and "completion"'
 
@@ -41,3 +41,17 @@ def create_renamer(names: Iterable[str]) -> Callable[[str], str] | None:
     if len(text_keys := list(filter(TEXT_COLUMN.fullmatch, keys))) != 1:
         return None
     return lambda name: "text" if (key := name.strip().lower()) in text_keys else key
+
+
+def list_trained_names(record: dict[str, Any]) -> tuple[str, ...]:
+    """Returns the TRAINED_FIELDS of the first form that `record` has. Exclusions match all others."""
+    if isinstance(record.get("text"), str):
+        return ("text",)
+    for name in ("messages", "conversations", "conversation"):
+        if isinstance(record.get(name), list):
+            return (name,)
+    if all(isinstance(record.get(name), list | str) for name in ("prompt", "completion")):
+        return "prompt", "completion"
+    if all(isinstance(record.get(name), str) for name in ("instruction", "output")):
+        return "instruction", "output", "input", *["history"] * isinstance(record.get("history"), list)
+    return ()

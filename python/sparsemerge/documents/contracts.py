@@ -9,13 +9,14 @@ import json
 import re
 import stat
 import unicodedata
+import urllib.parse
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 from sparsemerge.documents import storage
 from sparsemerge.documents.chat_records import encode_chat, parse_messages, remove_metadata
-from sparsemerge.documents.columns import TRAINED_FIELDS
+from sparsemerge.documents.columns import list_trained_names
 from sparsemerge.documents.containers import CONTAINER_REASONS, check_member, iterate_members
 from sparsemerge.documents.decoding import extract_decoded_text
 from sparsemerge.documents.extraction import Doubt, Extraction, Fields, Problem
@@ -26,15 +27,24 @@ from sparsemerge.documents.office import extract_office_text
 from sparsemerge.documents.pdf import extract_pdf_text
 from sparsemerge.documents.quarantine import Approval, check_quarantine, compute_approval_key
 from sparsemerge.documents.sources import MAXIMUM_CONTRACT_BYTES, MemberFilter, Source
-from sparsemerge.documents.tables import JSON_LINES_SUFFIXES, SIZE_PROBLEM, TABLE_SUFFIXES, is_missing, iterate_rows
+from sparsemerge.documents.tables import (
+    JSON_LINES_SUFFIXES,
+    SIZE_PROBLEM,
+    TABLE_SUFFIXES,
+    is_missing,
+    iterate_rows,
+    split_cells,
+)
 from sparsemerge.redaction.redactor import Context
 
 # The formats that need an approval, with its reason. A share has many such files that nobody means to train on.
 APPROVAL_REASONS = CONTAINER_REASONS | dict.fromkeys(TABLE_SUFFIXES, "table")
 RECORD_SUFFIXES = JSON_LINES_SUFFIXES + TABLE_SUFFIXES
 SYMBOL_BULLET = "\uf0b7"  # Some writers omit its font.
-# R, pandas and databases write these for a missing value.
-MISSING_GROUPS = ("", "NA", "N/A", "NaN", "nan", "<NA>", "NULL", "\\N")
+# R, pandas, Spark and databases write these for a missing value.
+MISSING_GROUPS = ("", "NA", "N/A", "NaN", "nan", "<NA>", "NULL", "\\N", "__HIVE_DEFAULT_PARTITION__")
+PARTITION_DIRECTORY = re.compile(r"(?<![^/])([^/=]+)=([^/]*)/")
+UNUSED_SYSTEM_DETAIL = '"system" is not used beside the strings "prompt" and "completion"; put it in "prompt"'
 # Change it when the readers yield further members or parts of a container, because no review has shown those.
 CONTAINER_KEY_PREFIX = b"container 2\0"
 OFFICE_SUFFIXES = [".docx", ".docm", ".dotx", ".dotm", ".doc", ".dot", ".odt", ".ott", ".rtf", ".wpd"]
@@ -210,15 +220,17 @@ def _check_contract(location: str, contract: Contract) -> Contract | Problem:
 
 def _read_records(source: Source) -> Iterator[Contract | Problem]:
     version = None if source.member_names else _get_version(source)
-    file_location = source.location
+    file_location, has_system_problem = source.location, False
+    # A partitioned data set has some columns only in the names of its directories. Those are never trained on.
+    pairs = PARTITION_DIRECTORY.findall(file_location)
+    partitions = tuple((urllib.parse.unquote(name).lower(), urllib.parse.unquote(value)) for name, value in pairs)
     row, get_approval = None, functools.cache(lambda: _create_file_approval(source, version))
     for row in iterate_rows(source):
         if isinstance(row, Problem):
             yield row
             continue
         location, cells = f"{file_location}:{row.number}", row.cells
-        all_cells = row.alternative_cells + (() if isinstance(cells, str) else cells)
-        fields = (*source.fields, *(cell for cell in all_cells if cell[0] not in TRAINED_FIELDS))
+        fields = (*source.fields, *partitions, *split_cells(row)[1])
         if isinstance(cells, str):
             yield Problem(location, "unreadable", cells, fields=fields)
             continue
@@ -226,10 +238,15 @@ def _read_records(source: Source) -> Iterator[Contract | Problem]:
             if _count_characters(record := dict(cells)) > MAXIMUM_CONTRACT_BYTES:
                 raise ValueError(SIZE_PROBLEM)
             objective, text = _encode_record(record)
-            keys = (key for key in ("id", "type", "label") if not is_missing(record.get(key)))
-            names = {key: _format_name(record[key]) for key in keys}
+            is_pair = objective == "completion" and "prompt" in list_trained_names(record)
+            if is_pair and record.get("system") and not has_system_problem:
+                has_system_problem = True
+                yield source.create_problem("partly unsupported", UNUSED_SYSTEM_DETAIL)
+            metadata, groups = dict(partitions) | record, list_groups((*partitions, *cells))
+            keys = (key for key in ("id", "type", "label") if not is_missing(metadata.get(key)))
+            names = {key: _format_name(metadata[key]) for key in keys}
             identifier, kind = names.get("id") or location, names.get("type", "")
-            values = text, identifier, kind, names.get("label"), objective, _format_group(record.get("contract"))
+            values = text, identifier, kind, names.get("label"), objective, groups[-1] if groups else None
             contract = Contract(*values, file_approval=get_approval(), fields=fields, is_record=True)
             yield _check_contract(location, contract)
         except UnicodeError:
@@ -260,29 +277,28 @@ def _format_group(value: object) -> str | None:
 
 
 def list_groups(fields: Fields) -> list[str]:
-    """Returns each "contract" of a record: those of its alternative cells, and then its own."""
-    return list(filter(None, (_format_group(value) for name, value in fields if name == "contract")))
+    """Returns each "contract" of a record: those of its directories and alternative cells, and then its own."""
+    return list(filter(None, (_format_group(value) for name, value in fields if name.strip().lower() == "contract")))
 
 
 def _encode_record(record: Any) -> tuple[str, str]:
     """Returns the objective and the text of a Contract."""
-    match record:
-        case {"text": str(text)}:
+    match [record.get(name) for name in list_trained_names(record)]:
+        case [str(text)]:
             return "text", _normalize_text(text)
-        case {"messages": list(turns)} | {"conversations": list(turns)} | {"conversation": list(turns)}:
+        case [turns]:
             return "chat", encode_chat(_parse_system_prompt(record) + parse_messages(turns), record)
-        case {"prompt": str(prompt), "completion": str(completion)}:
+        case [str(prompt), str(completion)]:
             if not completion.strip():
                 raise ValueError('"completion" is empty')
             return "completion", json.dumps({"prompt": prompt, "completion": completion}, ensure_ascii=False)
-        case {"prompt": list() | str() as context, "completion": list() | str() as response}:
+        case [context, response]:
             messages = parse_messages(context, is_trained=False) + parse_messages(response, "assistant")
             return "chat", encode_chat(_parse_system_prompt(record) + messages, record)
-        case {"instruction": str(instruction), "output": str(completion)}:
-            turns = record["history"] if isinstance(record.get("history"), list) else []
-            history = [text for turn in turns if isinstance(turn, list) for text in turn]
+        case [instruction, completion, input_text, *histories]:
+            history = [text for turns in histories for turn in turns if isinstance(turn, list) for text in turn]
             prompt = "".join(
-                f"{part}\n\n" for part in (record.get("system"), *history, instruction, record.get("input")) if part
+                f"{part}\n\n" for part in (record.get("system"), *history, instruction, input_text) if part
             )
             return _encode_record({"prompt": prompt, "completion": completion})
     raise ValueError('it has neither "text", nor "messages", nor both "prompt" and "completion"')

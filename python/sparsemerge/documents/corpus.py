@@ -19,7 +19,7 @@ from sparsemerge.documents.corpus_database import CorpusDatabase
 from sparsemerge.documents.corpus_scan import CorpusScan
 from sparsemerge.documents.evaluation_set import HELD_OUT_PERIOD
 from sparsemerge.documents.exclusion_store import get_text_revision
-from sparsemerge.documents.fingerprints import compute_key
+from sparsemerge.documents.fingerprints import compute_key, compute_key_digest, load_key
 from sparsemerge.documents.listing import Roots, list_roots, resolve_data_directories
 from sparsemerge.documents.quarantine import load_approved_keys
 from sparsemerge.documents.selection import Selection, UnreadFile
@@ -74,6 +74,8 @@ class Corpus(CorpusDatabase):
         With `file_keys`, a result of list_file_keys, all other files are reported instead of read.
         With `paths`, it follows a scan with the same other arguments, and accesses only those files.
         """
+        if paths is not None and self.get_setting("key") != compute_key_digest(load_key(self.directory, False)):
+            paths = None  # With a new key, all fingerprints are computed again.
         if paths is None:
             storage.update_listings(list_roots(roots))
             self.data_directories = call_in_access_thread(lambda: resolve_data_directories(roots))
@@ -103,6 +105,11 @@ class Corpus(CorpusDatabase):
         files = itertools.filterfalse(self._is_excluded_file, map(bytes, selection.covered_files))
         paths = directories.union(files, map(bytes, selection.incomplete_files))
         return paths.union(*map(self.list_paths_below, directories))
+
+    def update_units(self) -> None:
+        """Groups the drafts, which a scan with `paths` omits. Precedes a query with `is_private`."""
+        with self._translate_errors(), self:
+            corpus_units.assign_units(self)
 
     def _is_excluded_file(self, path: bytes) -> bool:
         """Reports whether the last scan has recorded `path` as excluded, without a signature and without contracts."""

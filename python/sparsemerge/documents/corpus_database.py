@@ -13,7 +13,7 @@ from sparsemerge.documents.fingerprints import Fingerprints, decode_fingerprints
 
 logger = logging.getLogger(__name__)
 
-# Increase it also when a reader's output changes: the files of a corpus of an earlier version are read again.
+# The files of a corpus of an earlier version are read again.
 FORMAT_VERSION = 10
 # The processes that check the files read the corpus while a scan writes it.
 LOCK_TIMEOUT_SECONDS = 60
@@ -149,11 +149,15 @@ class CorpusDatabase(sqlite3.Connection):
         """Returns the only value of the only row, or 0 for NULL."""
         return self.execute(query, parameters).fetchone()[0] or 0
 
+    def get_setting(self, name: str) -> str:
+        """Returns "" if it was never set."""
+        return self.execute("SELECT max(value) FROM settings WHERE name = ?", [name]).fetchone()[0] or ""
+
     def replace_setting(self, name: str, value: str) -> str:
-        """Returns the previous value, or ""."""
-        (previous,) = self.execute("SELECT max(value) FROM settings WHERE name = ?", [name]).fetchone()
+        """Returns the previous result of get_setting."""
+        previous = self.get_setting(name)
         self.execute("REPLACE INTO settings VALUES (?, ?)", [name, value])
-        return previous or ""
+        return previous
 
     def iterate_fingerprints(self, condition: str = "TRUE", *parameters: object) -> Iterator[tuple[int, Fingerprints]]:
         """Yields the id and the fingerprints of each row of `contracts` that meets the SQL `condition`."""

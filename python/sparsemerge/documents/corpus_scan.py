@@ -18,6 +18,7 @@ from sparsemerge.documents.evaluation_store import share_evaluation_set
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.fingerprints import compute_group_key, compute_key, compute_key_digest
 from sparsemerge.documents.parallel_reading import Progress
+from sparsemerge.documents.readings import READER_VERSION
 from sparsemerge.documents.selection import Candidate, Selection
 from sparsemerge.documents.signatures import get_signature, list_signatures
 from sparsemerge.documents.similarity import compute_sketch
@@ -166,8 +167,9 @@ class CorpusScan:
             database.execute("DELETE FROM fingerprints")
             database.execute(query)
             evaluation_set.restore_evaluation_set(database, selection.key)
-        if database.replace_setting("redaction", selection.redactor.revision) != selection.redactor.revision:
-            database.execute(query)
+        for name, revision in (("redaction", selection.redactor.revision), ("reader", str(READER_VERSION))):
+            if database.replace_setting(name, revision) != revision:
+                database.execute(query)
         generations = {str(exclusion.generation): exclusion for exclusion in selection.exclusions}
         previous_generations = set(database.replace_setting("exclusions", " ".join(generations)).split())
         added_exclusions = (item for name, item in generations.items() if name not in previous_generations)

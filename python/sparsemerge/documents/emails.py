@@ -40,8 +40,9 @@ HEADER_LINE = re.compile(rb"([!-9;-~]+)[ \t]*:")
 STANDARD_HEADER_LINE = re.compile(
     rb"(?i)(from|to|b?cc|sender|subject|keywords|date|mime-version|message-id|(content|resent|x)-[\w-]+)[ \t]*:"
 )
-# A mailing list appends its footer to the encoded body.
-BASE64_END = re.compile(rb"=\r?\n\r?\n|\n[-_]{2}")
+# A mailing list appends its footer to the encoded body. A paragraph of whole groups of base64 continues the body.
+BASE64_PARAGRAPH = rb"(?:(?:[A-Za-z0-9+/]{2}[A-Za-z0-9+/=]{2})++(?:\r?\n|\Z))++(?:\r?\n|\Z)"
+BASE64_END = re.compile(rb"=(?:\r?\n){2,}+(?!" + BASE64_PARAGRAPH + rb")|\n[-_]{2}")
 HEADER_END = re.compile(rb"\n\r?\n|\r\r(?!\n)|\Z")
 WORD_START = r"=\?[^?\s]*+\?[bq]\?"
 # A word ends before the start of the next one, so the time is linear even if none is terminated.

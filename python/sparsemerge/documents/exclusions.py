@@ -7,6 +7,7 @@ import functools
 import os
 import re
 import secrets
+import urllib.parse
 from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 
@@ -163,7 +164,10 @@ class PathMatcher:
     def _list_texts(self, path: str, earlier_roots: Iterable[str], uses_current_root: bool = True) -> set[str]:
         roots = {root for root in (*earlier_roots, *self._parents) if path != root and is_inside(path, root)}
         roots.update([self._real_root] if uses_current_root else [])
-        return {spelling for root in roots for spelling in list_spellings(_get_relative_path(path, root))}
+        texts = {_get_relative_path(path, root) for root in roots}
+        if "%" in path:  # As in the directories of a partitioned data set, and in downloaded files.
+            texts |= {urllib.parse.unquote(text, errors="surrogateescape") for text in texts}
+        return {spelling for text in texts for spelling in list_spellings(text)}
 
     def _list_forms(self, exclusion: Exclusion) -> set[str]:
         """The pattern may be relative to the root or to the working directory, or absolute."""

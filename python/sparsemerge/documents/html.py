@@ -30,9 +30,11 @@ STRIKE_TAG = re.compile(r"(?i)<(/?)s(?=[\s>])")
 DOCTYPE = re.compile(r"<!doctype[^<>]*>|$", re.IGNORECASE)
 HIDDEN_ELEMENTS = (
     "//del | //s | //strike | //template | //noscript | //noembed | //iframe | //canvas | //video | //audio | //object"
-    " | //svg | //*[@hidden or @popover] | //dialog[not(@open)] | //xml"
+    " | //svg | //*[@hidden or @popover] | //dialog[not(@open)] | //xml | //progress | //meter"
+    " | //*[local-name() = 'annotation' or local-name() = 'annotation-xml']"
     " | //option[not(@selected)][preceding-sibling::option or not(parent::select) or ../option/@selected]"
-    " | //*[starts-with(@class, 'msocom') or contains(@style, 'mso-element:comment')]"
+    " | //*[starts-with(@class, 'msocom')]"
+    " | //*[contains(translate(@style, 'MSOELNTC ', 'msoelntc'), 'mso-element:comment')]"
 )
 # Scripts other than JSON data, handlers that need no action of the reader, and styles that depend on scripting.
 NOSCRIPT_SHEETS = "//noscript//style | //noscript//link"

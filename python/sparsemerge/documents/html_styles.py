@@ -14,13 +14,15 @@ from sparsemerge.documents.html_resources import FONT_SERVICE_URL
 
 # Properties that override one another share a name.
 PROPERTY_NAMES = {"background-color": "background", "list-style-type": "list-style", "font": "font-size"}
-PROPERTY_NAMES |= {"text-decoration-line": "text-decoration", "-webkit-text-fill-color": "color"}
+PROPERTY_NAMES |= {"text-decoration-line": "text-decoration"}
 STYLE_ATTRIBUTES = {"color": "color", "text": "color", "bgcolor": "background", "face": "font-family"}
+TEXT_COLOR_NAMES = ("color", "-webkit-text-fill-color")
 # Of 255. Text with a channel below this level is legible on every background that is MINIMUM_CONTRAST above it.
 MAXIMUM_TEXT_LEVEL = 150
 # A hanging indent or a superscript has a smaller offset.
 LARGE_LENGTH = r"(\d{3,}[\d.]*p[xt]|\d{2,}[\d.]*(r?em|%|v[wh]|in|cm))"
-TINY_LENGTH = r"(?<![\d.])(0(?![\d.])|[0-4]?(\.\d+)?(?<=\d)p[xt]|0?\.[0-4]\d*[a-z]|[1-4]?\d(\.\d+)?%)"
+TINY_LENGTH = r"(?<![\d.])(0(?![\d.])|[0-4]?(\.\d+)?(?<=\d)p[xt]|0?\.[0-4]\d*[a-z]|[1-4]?\d(\.\d+)?%"
+TINY_LENGTH += r"|[01]?(\.\d+)?(?<=\d)mm|[0-7]?(\.\d+)?(?<=\d)q)"
 # These may clip, shrink, fade or displace the text of their element.
 LAYOUT_DECLARATION = re.compile(
     r"(-webkit-)?(clip[\w-]*|mask[\w-]*|filter|transform|translate|scale|rotate|zoom|opacity):(?!none|auto|1$)"
@@ -86,9 +88,9 @@ def compute_styles(root: HtmlElement) -> Styles | None:
 
 @functools.lru_cache(maxsize=1024)
 def _may_hide_text(name: str, value: str) -> bool:
-    if name not in ("color", "background") or value in ("inherit", "none", "initial"):
+    if name not in (*TEXT_COLOR_NAMES, "background") or value in ("inherit", "none", "initial"):
         return bool(LAYOUT_DECLARATION.match(f"{name}:{value}"))
-    if name == "color":
+    if name in TEXT_COLOR_NAMES:
         return value != "windowtext" and min(parse_opaque_color(value) or [255]) > MAXIMUM_TEXT_LEVEL
     return value != "transparent" and min(parse_opaque_color(value) or [0]) < MAXIMUM_TEXT_LEVEL + MINIMUM_CONTRAST
 

@@ -4,14 +4,14 @@ import decimal
 import itertools
 import json
 import re
-import urllib.parse
 import uuid
 from collections.abc import Iterator
 from typing import Any
 
 import numpy
 
-from sparsemerge.documents.columns import TEXT_COLUMN, TRAINED_FIELDS, Row
+from sparsemerge.documents.columns import Row
+from sparsemerge.documents.json_objects import JSON_DECODER
 from sparsemerge.documents.sources import Source
 from sparsemerge.errors import SparsemergeError
 
@@ -25,14 +25,6 @@ def read_parquet_rows(source: Source) -> Iterator[Row]:
         import pyarrow.parquet
     except ModuleNotFoundError:
         raise SparsemergeError('Parquet needs pyarrow; run `pip install "sparsemerge[parquet]"`') from None
-    # A partitioned data set has some columns only in the names of its directories.
-    pairs = re.findall(r"([^/=]+)=([^/]*)/", source.location)
-    all_partitions = tuple((name, urllib.parse.unquote(value)) for name, value in pairs)
-    # The name of a directory is never trained on.
-    untrained = tuple(
-        item for item in all_partitions if item[0] in TRAINED_FIELDS or TEXT_COLUMN.fullmatch(item[0].lower())
-    )
-    partitions = tuple(item for item in all_partitions if item not in untrained)
     with source.open_content() as file:
         # The scan forks, so it must start no threads. Nanoseconds cannot express Spark's dates after the year 2262.
         table = pyarrow.parquet.ParquetFile(
@@ -43,7 +35,7 @@ def read_parquet_rows(source: Source) -> Iterator[Row]:
             for values in zip(*map(_convert_array, batch.columns), strict=True):
                 index = next(numbers)
                 indices = ((name, start + index * step) for name, start, step in ranges)
-                yield Row(index + 1, (*partitions, *indices, *zip(batch.schema.names, values, strict=True)), untrained)
+                yield Row(index + 1, (*indices, *zip(batch.schema.names, values, strict=True)))
 
 
 def _list_index_ranges(schema: Any, row_count: int) -> list[tuple[str, int, int]]:
@@ -114,6 +106,6 @@ def _convert_nested(array: Any) -> list[Any]:
 
 def _parse_json(text: str | None) -> object:
     try:
-        return text and json.loads(text)
+        return text and JSON_DECODER.decode(text)
     except (ValueError, RecursionError):
         return text

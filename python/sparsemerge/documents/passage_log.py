@@ -45,10 +45,11 @@ class PassageLog:
             file.truncate(0)
 
     def take_new_keys(self) -> list[int]:
-        """Empties the file, and returns its keys."""
+        """Empties the file, and returns its keys. Raises struct.error after a short write, so that a scan follows."""
         with _lock_log(self._path) as file:
-            entries = list(ENTRY.iter_unpack(file.read()))
+            content = file.read()
             file.truncate(0)
+        entries = list(ENTRY.iter_unpack(content))
         for key, is_held_out in entries:
             self.held_out_keys.update([key] * is_held_out)
             self._recent_keys[key] = self._recent_keys.pop(key, None)

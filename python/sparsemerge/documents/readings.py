@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 from sparsemerge.documents.exclusions import Exclusion
 
-# Increase it when a reader yields other texts or fields: each covered file, table and container is then read again.
-READER_VERSION = 1
+# Increase it when a reader yields other texts or fields: exclusions and corpora then read their files again.
+READER_VERSION = 2
 
 
 class ReadingSettings(NamedTuple):

@@ -243,9 +243,12 @@ class Selection:
                 if isinstance(item, Problem):
                     is_complete &= not item.is_retried(path)
                     self._unread_problems += [item] if exclusions and item.kind in KINDS_WITHOUT_TEXT else []
-                for group in list_groups(item.fields):
-                    exclusions |= self._group_exclusions.get(compute_group_key(group), set())
-                    has_groups = True
+                has_groups |= bool(groups := list_groups(item.fields))
+                for group in groups if exclusions else ():  # The matching field can belong to any of them.
+                    new_texts += self._add_group_texts(group, [], str(path), exclusions)
+                exclusions = exclusions.union(
+                    *(self._group_exclusions.get(compute_group_key(name), ()) for name in groups)
+                )
                 new_texts += self._add_texts(item, str(path), exclusions) if exclusions else []
             has_new_groups |= group_digest != self._group_digest
             if is_complete:
@@ -284,6 +287,11 @@ class Selection:
             group, records = groups[-1], []
         else:
             return []
+        return self._add_group_texts(group, records, location, exclusions)
+
+    def _add_group_texts(
+        self, group: str | None, records: list[Fingerprints], location: str, exclusions: set[Exclusion]
+    ) -> list[ExcludedText]:
         group_key = identities.compute_hash(group) if group else int(records[0][0])
         if group:
             records.append(join_fingerprints(key := compute_group_key(group), []))

@@ -5,13 +5,14 @@ import contextlib
 import datetime
 import decimal
 import itertools
-import json
 import re
 import unicodedata
 import warnings
 from collections.abc import Iterable, Iterator
 
 import regex
+
+from sparsemerge.documents.json_objects import JSON_DECODER, list_pairs
 
 # Text without a declared encoding is matched in each of these: Windows, DOS, Macintosh and ISO code pages.
 LEGACY_ENCODINGS = (
@@ -32,6 +33,8 @@ TYPOGRAPHY = str.maketrans(
 )
 SEPARATORS = re.compile(r" ?[/\\][/\\ ]*")
 NUMBER = re.compile(r"[-+]?[0-9]{1,40}(\.[0-9]{0,40})?([eE][-+]?[0-9]{1,2})?")
+# Excel saves such a number as 1.23457E+11.
+LONG_INTEGER, SPREADSHEET_ROUNDING = re.compile("[0-9]{12,40}"), decimal.Context(6, decimal.ROUND_HALF_UP)
 # The groups of thousands and the decimal separator of each locale.
 LOCAL_NUMBERS = [
     (re.compile(rf"-?([0-9]+|[0-9]{{1,3}}([{groups}][0-9]{{3}})+)([{point}][0-9]+)?"), re.compile(f"[{groups}]"))
@@ -99,15 +102,22 @@ def list_pattern_numbers(pattern: str) -> set[str]:
     """Returns `pattern`, a VALUE or NAME=VALUE, as it matches a number or timestamp in another format."""
     name, separator, value = pattern.rpartition("=")
     values = _list_numbers(value) | _list_instants(value) | {re.sub(r"^0+(?=[0-9]+\.[0-9*?]+$)", "", value)}
+    if LONG_INTEGER.fullmatch(value):
+        rounded = f"{SPREADSHEET_ROUNDING.normalize(decimal.Decimal(value)):e}"
+        values |= {rounded, rounded.replace(".", ",")}
     return {name + separator + item for item in values}
 
 
 def flatten_fields(fields: Iterable[tuple[object, object]], parent: str = "") -> Iterator[tuple[str, str]]:
-    """Yields each scalar as text. The name of a nested one is its keys, joined by periods."""
+    """Yields each scalar as text. The name of a nested one is its keys, joined by periods.
+
+    A key is also a value of its object, as in {"Acme": "buyer"}, unless it is an unset flag.
+    """
     for key, value in fields:
         name = f"{parent}{key}"
         if isinstance(value, dict):
-            yield from flatten_fields(value.items(), f"{name}.")
+            yield from ((name, str(item_key)) for item_key, item in list_pairs(value) if item)
+            yield from flatten_fields(list_pairs(value), f"{name}.")
         elif isinstance(value, list | tuple | set):
             yield from flatten_fields((name, item) for item in value)
         elif value is not None:
@@ -119,7 +129,7 @@ def flatten_fields(fields: Iterable[tuple[object, object]], parent: str = "") ->
 def parse_literal(text: str) -> object:
     """Returns the value that `text` is in JSON or, as pandas writes it to a CSV cell, in Python. Otherwise None."""
     with contextlib.suppress(ValueError, RecursionError):
-        return json.loads(text)
+        return JSON_DECODER.decode(text)
     errors = ValueError, SyntaxError, TypeError, RecursionError, MemoryError
     with contextlib.suppress(*errors), warnings.catch_warnings(action="ignore"):
         return ast.literal_eval(text) if len(text) <= MAXIMUM_LITERAL_LENGTH else None

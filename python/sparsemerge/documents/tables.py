@@ -14,17 +14,19 @@ import zlib
 from collections.abc import Iterator
 from typing import IO
 
+from sparsemerge.documents.chat_records import iterate_message_fields
 from sparsemerge.documents.columns import (
     CONVERSATION_COLUMNS,
     EXPECTED_COLUMNS,
     MAXIMUM_TITLE_ROWS,
-    TRAINED_FIELDS,
     Row,
     create_renamer,
+    list_trained_names,
 )
 from sparsemerge.documents.decoding import detect_encoding
 from sparsemerge.documents.delimited_text import read_delimited_rows
 from sparsemerge.documents.extraction import Fields, Problem
+from sparsemerge.documents.json_objects import JSON_DECODER, list_pairs
 from sparsemerge.documents.parquet import read_parquet_rows
 from sparsemerge.documents.sources import MAXIMUM_CONTRACT_BYTES, Source
 from sparsemerge.documents.spellings import flatten_fields, parse_literal, repair_mojibake
@@ -53,6 +55,20 @@ def iterate_rows(source: Source) -> Iterator[Row | Problem]:
     yield from (source.create_problem(kind, detail) for kind, detail in omissions.items())
     for row in _read_text_rows(source, encoding):
         yield row if isinstance(row, Problem) or encoding.lower().startswith("utf") else _add_raw_cells(row, encoding)
+
+
+def split_cells(row: Row) -> tuple[Fields, Fields]:
+    """Returns the cells that are trained on, and the fields that exclusions match."""
+    cells = () if isinstance(row.cells, str) else row.cells
+    names, trained_cells, fields = list_trained_names(dict(cells or row.alternative_cells)), [], []
+    for cell in (*row.alternative_cells, *cells):
+        if cell[0] not in names:
+            fields.append(cell)
+            continue
+        trained_cells.append(cell)
+        if not isinstance(cell[1], str):
+            fields += iterate_message_fields(*cell)
+    return tuple(trained_cells), tuple(fields)
 
 
 def _read_text_rows(source: Source, encoding: str) -> Iterator[Row | Problem]:
@@ -95,18 +111,18 @@ def _add_raw_cells(row: Row, encoding: str) -> Row:
 
     A row whose text is also valid UTF-8 is refused, because redaction would miss a term in the wrong reading.
     """
-    cells, raw_cells = (*row.alternative_cells, *(() if isinstance(row.cells, str) else row.cells)), []
-    for cell in flatten_fields(cell for cell in cells if cell[0] not in TRAINED_FIELDS):
+    (trained_cells, fields), raw_cells = split_cells(row), []
+    for cell in flatten_fields(fields):
         with contextlib.suppress(UnicodeEncodeError):  # It has a JSON escape.
             name, value = (text.encode(encoding, "surrogateescape").decode("ascii", "surrogateescape") for text in cell)
             raw_cells += [(name, value)] if (name, value) != cell else []
-    texts = [text for _, text in flatten_fields(cell for cell in cells if cell[0] in TRAINED_FIELDS)]
+    texts = [text for _, text in flatten_fields(trained_cells)]
     if codecs.lookup(encoding).name != "cp1252":  # A short word of other scripts is often valid UTF-8 by itself.
         texts = [" ".join(texts)]
     repaired_texts = (item for text in texts for item in repair_mojibake(text, encoding))
     if any(not ACCIDENTAL_UTF_8.sub("", text).isascii() for text in repaired_texts):
         detail = f"its text is UTF-8, but other rows are {encoding}; save the whole file as UTF-8"
-        return Row(row.number, detail, (*raw_cells, *cells))
+        return Row(row.number, detail, (*raw_cells, *fields))
     return row._replace(alternative_cells=(*raw_cells, *row.alternative_cells))
 
 
@@ -144,7 +160,7 @@ def _decode_cell(name: str, value: object) -> object:
 
 
 def _list_fields(value: object) -> Fields | str:
-    return tuple(value.items()) if isinstance(value, dict) else "expected a JSON object"
+    return tuple(list_pairs(value)) if isinstance(value, dict) else "expected a JSON object"
 
 
 def _read_json_lines(file: IO[str]) -> Iterator[Row]:
@@ -155,18 +171,18 @@ def _read_json_lines(file: IO[str]) -> Iterator[Row]:
             yield Row(number, SIZE_PROBLEM)
         elif line := line.lstrip("\N{BYTE ORDER MARK}").strip():
             try:
-                yield Row(number, _list_fields(json.loads(line)))
+                yield Row(number, _list_fields(JSON_DECODER.decode(line)))
             except (ValueError, RecursionError) as error:
                 yield Row(number, f"expected one JSON object per line, in UTF-8: {error}")
 
 
 def _read_json_array(file: IO[str]) -> Iterator[Row]:
     """Decodes one element at a time. Unlike the streaming parsers, `json` accepts the NaN that Python writes."""
-    decoder, buffer, position, number = json.JSONDecoder(), "", 0, 1
+    buffer, position, number = "", 0, 1
     while True:
         position = next(ARRAY_SYNTAX.finditer(buffer, position)).end()
         try:
-            value, position = decoder.raw_decode(buffer, position)
+            value, position = JSON_DECODER.raw_decode(buffer, position)
         except json.JSONDecodeError as error:
             buffer, position = buffer[position:], 0
             length = min(max(JSON_BLOCK_LENGTH, len(buffer)), MAXIMUM_CONTRACT_BYTES - len(buffer))

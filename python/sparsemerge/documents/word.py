@@ -40,6 +40,8 @@ FIGURES = compile_xpath(
     " | //w:pict/*[v:imagedata][not(substring-before(substring-after(@style, 'width:'), 'pt') < $width_points)]"
 )
 HAS_DELETED_MARK = compile_xpath("boolean(w:pPr/w:rPr[w:del or w:moveFrom])")
+# Of merged cells, only the first is displayed.
+IS_UNDISPLAYED_CELL = compile_xpath("boolean(w:tcPr[w:cellDel or (w:vMerge | w:hMerge)[not(@w:val = 'restart')]])")
 IS_DROP_CAP = compile_xpath("boolean(w:pPr/w:framePr/@w:dropCap[. != 'none'])")
 IS_NUMBER_CELL = compile_xpath(
     "boolean(parent::w:tc[count(w:p) = 1][not(.//w:t[normalize-space()] | .//w:delText | .//w:vanish)])"
@@ -124,8 +126,8 @@ class WordReader:
                     return ""
                 return f"\n{self._read_elements(element, properties)}\n"
             case "tc":
-                if (merge := element.find(f"{W}tcPr/{W}vMerge")) is not None and merge.get(f"{W}val") != "restart":
-                    return ""  # The cell above is displayed instead.
+                if IS_UNDISPLAYED_CELL(element):
+                    return ""
                 text = self._read_container(element, properties).strip()
                 return text and f"{text}\t"
             case "oMath" | "e" | "num" | "den" | "sup" | "sub":

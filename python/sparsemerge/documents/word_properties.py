@@ -12,6 +12,9 @@ MAXIMUM_STYLE_DEPTH = 32
 POINTS_PER_UNIT = {"pt": 1, "mm": 2.83, "cm": 28.3, "in": 72, "pc": 12, "pi": 12}
 FALSE_VALUES = ("0", "false", "off")
 PROPERTY_TAGS = (f"{W}tblPr", f"{W}tcPr", f"{W}pPr", f"{W}rPr")
+DEFAULT_PARAGRAPH_STYLES = compile_xpath(
+    "w:style[@w:type = 'paragraph'][@w:default[. = '1' or . = 'true' or . = 'on']]"
+)
 # Whether the glyphs of a w14:textFill have neither a fill nor an outline. Its alpha is a transparency.
 IS_TRANSPARENT = compile_xpath(
     "(*[local-name() = 'noFill'] or *[local-name() = 'solidFill']/*/*[local-name() = 'alpha']/@* >= 90000)"
@@ -30,7 +33,7 @@ class Styles:
 
     def __init__(self, root: etree._Element) -> None:
         self._styles = {style.get(f"{W}styleId"): style for style in root.iter(f"{W}style")}
-        self._styles[""] = root.find(f"{W}style[@{W}type='paragraph'][@{W}default='1']")
+        self._styles[""] = next(iter(DEFAULT_PARAGRAPH_STYLES(root)), None)
         self._get_style = functools.cache(self._resolve_style)
         self.list_region_styles = functools.cache(self._list_region_styles)
         self.defaults = next(map(_read_properties, root.iter(f"{W}rPrDefault")), {})
@@ -105,8 +108,8 @@ def lacks_contrast(properties: Properties) -> bool:
 
 
 def is_marked_hidden(properties: Properties) -> bool:
-    """Reports whether the text is hidden, struck through or transparent."""
-    names = "vanish", "strike", "dstrike", "transparent"
+    """Reports whether the text is hidden, deleted, struck through or transparent."""
+    names = "vanish", "strike", "dstrike", "transparent", "del", "moveFrom"
     return any(properties.get(name, "0") not in FALSE_VALUES for name in names)
 
 

@@ -100,6 +100,10 @@ class AmountPseudonymizer:
             rf"(?:{qualified_symbol}(?!\s?\.?\d)|{name}|\({symbol}\)))"
             rf"|\((?<=\b{bare_name}\s*\(){figure}(?={scale}\))"
             rf"|(?<figure>{GROUPED_FIGURE})"
+            rf"|(?<![\w.,]){figure}(?=p\b(?!\(|\.m))"  # Pence.
+            # A second rate has the currency of the first, as in "$5 per share or 875 per unit".
+            rf"|(?<![\w.,]){figure}(?={scale}\s+per\s(?!cent))"
+            rf"(?<={symbol}\s?\d[^;:\n]{{0,60}}?\s(?:or|and)\s+[\d.,]+)"
             rf"|{words}(?=(?:{repetition}|\))?{scale}[\s-]+{currency}|\s*\(\s*(?:{currency}|{FIGURE}{scale}\s*{currency}))"
             rf"{same_figure}"
             rf"|{prefix}[\s:(]*+{words}(?!{OTHER_UNIT}){same_figure}"

@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 
 REDACTION_MARK = "[REDACTED]"
 # Increase it when the same settings give another text, so that every file is read again.
-RULES_VERSION = 2
+RULES_VERSION = 3
 # These values select a part of the chat template, or are types of JSON Schema. All other values are text.
 STRUCTURAL_VALUES: dict[str, tuple[object, ...]] = {
     "role": ("system", "user", "assistant", "tool", "ipython"),
@@ -231,8 +231,14 @@ def _map_texts(value: Any, convert: Callable[[str], str], is_data: bool = False,
 
 
 def _parse_json(text: str) -> object:
-    """Returns None unless `text` is JSON with escape sequences."""
+    """Returns None unless `text` is JSON with escape sequences and without a repeated key."""
+
+    def create_object(pairs: list[tuple[str, object]]) -> dict[str, object]:
+        if len(value := dict(pairs)) < len(pairs):
+            raise ValueError("a key is repeated")
+        return value
+
     try:
-        return json.loads(text) if "\\" in text else None
+        return json.loads(text, object_pairs_hook=create_object) if "\\" in text else None
     except (ValueError, RecursionError):
         return None

@@ -18,7 +18,7 @@ MAXIMUM_FILE_BYTES = 64 << 20
 DOCUMENT_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0", b"{\\rtf", b"%PDF")
 SEPARATOR_LINE = re.compile(r"\Asep=.(?=[\r\n])")
 # A comma before a space or between digits belongs to a term, as in "Acme, Inc." and "4,750,000".
-ITEM_SEPARATOR = re.compile(r"[;|\t\r\n]|(?<!\d),(?! )|,(?![ \d])|\", +\"")
+ITEM_SEPARATOR = re.compile(r"[;|\t\r\n]|(?<!\d),(?! )|,(?![ \d])|\", +\"|', +'")
 MAXIMUM_FRAGMENT_LENGTH = 3
 GROUPED_NUMBER = re.compile(r"\d+(?:,\d+)+")
 QUOTED_TEXT = re.compile('"[^"]*"')
@@ -84,7 +84,10 @@ def _split_terms(text: str, is_csv: bool) -> list[str]:
     """A cell or line can list several terms, so its items are terms too."""
     text = SEPARATOR_LINE.sub("", text)
     if not is_csv:
-        return _add_items(text.replace("\t", "\n").splitlines())
+        lines = text.replace("\t", "\n").splitlines()
+        # The only line of a file is a list, as in "Acme, Bolt".
+        items = text.split(", ") if len(text.strip().splitlines()) == 1 else []
+        return _add_items([*lines, *itertools.filterfalse(LEGAL_FORM_CELL.fullmatch, items)])
     tables, terms = _parse_tables(text), []
     for delimiter, rows in tables.items():
         # In a list of one column, "Acme, Inc." need not be quoted, and "Inc." is not a term.

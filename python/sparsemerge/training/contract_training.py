@@ -165,6 +165,8 @@ def sample_held_out_examples(
     corpus: Corpus, encoder: ExampleEncoder, objective: str, token_count: int, is_private: bool
 ) -> list[Example]:
     """Returns the same examples after a restart, so that the losses of all versions are comparable."""
+    if is_private:
+        run_on_main(corpus.update_units)
     keys = list_passages(corpus, True, objective, limit=token_count, is_private=is_private)
     return sample_examples(corpus, encoder, keys, token_count)
 
