@@ -225,11 +225,14 @@ def iterate_candidates(
     ) -> Iterator[tuple[Path, Candidate | Problem]]:
         for path, results in selection.read_candidates(items, lambda candidate: candidate):
             for item in _read_unless_output(path, results) if has_records(path) else results:
-                if isinstance(item, Candidate) and (detail := describe_overlap(item)):
+                if isinstance(item, Candidate) and (detail := describe_overlap(item) or describe_copy(item)):
                     item = item.exclusion_problem or Problem(item.contract.identifier, "excluded", detail)
                 yield path, (item := item if isinstance(item, Problem) else item.exclusion_problem or item)
                 if isinstance(item, Candidate) and is_final(path, item):
                     break
+
+    def describe_copy(item: Candidate) -> str | None:
+        return matcher.describe_overlap(item.checksum) if item.checksum is not None else None
 
     def describe_overlap(item: Candidate) -> str | None:
         if not (group := item.contract.group):
@@ -251,17 +254,21 @@ def iterate_candidates(
                 yield item.fingerprints
         yield from (item for item in groups.iterate_groups(is_used=True) if not matcher.describe_overlap(item))
 
+    def list_record_files() -> Iterator[Path]:
+        paths = (item for item in selection.list_files() if isinstance(item, Path))
+        return (path for path in paths if has_records(path) or is_container(path))
+
     matcher = selection.create_matcher()
     group_details: dict[int, str | None] | None = None  # Until the first pass has collected the groups.
     with contextlib.closing(RecordGroups()) as groups:
         if selection.has_new_texts:
             selection.compare_new_texts(iterate_distinct_contracts(selection.list_files()))
         elif matcher.groups:
-            paths = (item for item in selection.list_files() if isinstance(item, Path))
-            paths = (path for path in paths if has_records(path) or is_container(path))
-            collections.deque(iterate_distinct_contracts(paths), maxlen=0)
+            collections.deque(iterate_distinct_contracts(list_record_files()), maxlen=0)
         matcher = selection.create_matcher()
         group_details = {int(item[0]): matcher.describe_overlap(item) for item in groups.iterate_groups(is_used=False)}
+    if selection.redactor.uses_context:
+        selection.share_names(list_record_files())
     items = (item for item in selection.list_files() if isinstance(item, Problem) or select_path(item))
     yield from read_candidates(items, is_final)
 

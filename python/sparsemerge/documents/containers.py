@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from sparsemerge.documents.emails import parse_email
-from sparsemerge.documents.extraction import MEMBER_PATH_FIELD, Fields, Problem
+from sparsemerge.documents.extraction import MEMBER_PATH_FIELD, Fields, LimitError, Problem, format_checksum
 from sparsemerge.documents.listing import METADATA_DIRECTORY, METADATA_FILE, RETENTION_DIRECTORY
 from sparsemerge.documents.sources import MAXIMUM_CONTRACT_BYTES, MemberFilter, Source
 from sparsemerge.documents.spellings import list_decodings
@@ -36,6 +36,7 @@ class _Member(NamedTuple):
     fields: Fields = ()
     omissions: tuple[tuple[str, str], ...] = ()
     other_names: tuple[str, ...] = ()
+    checksum: str = ""
 
 
 def check_member(member: Source) -> Problem | None:
@@ -51,12 +52,12 @@ def iterate_members(source: Source, filter_member: MemberFilter) -> Iterator[Sou
     try:
         with source.open_content() as file:
             if len(source.member_names) >= MAXIMUM_DEPTH:
-                raise ValueError(f"containers are nested more than {MAXIMUM_DEPTH} deep; extract it")
+                raise LimitError(f"containers are nested more than {MAXIMUM_DEPTH} deep; extract it")
             members = list(_list_archive(zipfile.ZipFile(file)) if source.has_suffix(".zip") else _list_email(source))
             limit = max(MINIMUM_EXPANSION_LIMIT, MAXIMUM_EXPANSION_RATIO * source.get_size())
             limit = source.expansion_limit if source.member_names else limit
             if (total_size := sum(member.size for member in members)) > limit:
-                raise ValueError(f"it expands to {total_size} bytes, expected at most {limit}; extract it")
+                raise LimitError(f"it expands to {total_size} bytes, expected at most {limit}; extract it")
             if not members:
                 yield source.create_problem("empty", "it has no files")
             for member in members:
@@ -80,10 +81,10 @@ def _extract_member(parent: Source, member: _Member, limit: int, filter_member: 
         if problem := filter_member(source):
             return problem
         if member.size > MAXIMUM_CONTRACT_BYTES:
-            raise ValueError(f"it exceeds {MAXIMUM_CONTRACT_BYTES >> 20} MiB; extract it")
+            raise LimitError(f"it exceeds {MAXIMUM_CONTRACT_BYTES >> 20} MiB; extract it")
         return dataclasses.replace(source, content=member.read_content())
     except Exception as error:
-        return source.describe_error(error)
+        return dataclasses.replace(source.describe_error(error), checksum=member.checksum)
 
 
 def _normalize_name(name: str) -> str:
@@ -99,7 +100,9 @@ def _list_archive(archive: zipfile.ZipFile) -> Iterator[_Member]:
         if stat.S_ISLNK(entry.external_attr >> 16):
             yield _Member(name, 0, bytes, raw_name, omissions=(("skipped", "it is a symbolic link"),))
         else:
-            yield _Member(name, entry.file_size, functools.partial(_read_entry, archive, entry), raw_name)
+            read_content = functools.partial(_read_entry, archive, entry)
+            checksum = format_checksum(entry.file_size, entry.CRC)
+            yield _Member(name, entry.file_size, read_content, raw_name, checksum=checksum)
 
 
 def _decode_entry_name(entry: zipfile.ZipInfo) -> tuple[str, str]:
@@ -123,14 +126,14 @@ def _read_entry(archive: zipfile.ZipFile, entry: zipfile.ZipInfo) -> bytes:
     if entry.flag_bits & ENCRYPTION_FLAG:
         raise ValueError("it has a password; extract it")
     if entry.compress_type not in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED):
-        raise ValueError(f"it has the compression method {entry.compress_type}, expected deflate; extract it")
+        raise LimitError(f"it has the compression method {entry.compress_type}, expected deflate; extract it")
     with archive.open(entry) as file:
         return file.read(entry.file_size + 1)
 
 
 def _list_email(source: Source) -> Iterator[_Member]:
     if (content := source.read_content()) is None:
-        raise ValueError(f"it exceeds {MAXIMUM_CONTRACT_BYTES >> 20} MiB; save its attachments")
+        raise LimitError(f"it exceeds {MAXIMUM_CONTRACT_BYTES >> 20} MiB; save its attachments")
     fields, parts = parse_email(content)
     for raw_name, other_names, content, omissions in parts:
         name, read_content = list_decodings(raw_name)[0], functools.partial(bytes, content)

@@ -10,6 +10,7 @@ import re
 import stat
 import unicodedata
 import urllib.parse
+import zlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -19,7 +20,7 @@ from sparsemerge.documents.chat_records import encode_chat, parse_messages, remo
 from sparsemerge.documents.columns import list_trained_names
 from sparsemerge.documents.containers import CONTAINER_REASONS, check_member, iterate_members
 from sparsemerge.documents.decoding import extract_decoded_text
-from sparsemerge.documents.extraction import Doubt, Extraction, Fields, Problem
+from sparsemerge.documents.extraction import Doubt, Extraction, Fields, LimitError, Problem, format_checksum
 from sparsemerge.documents.html import extract_html_file
 from sparsemerge.documents.listing import Roots, list_files, list_roots
 from sparsemerge.documents.markdown import extract_markdown_text
@@ -78,6 +79,7 @@ class Contract:
     file_approval: Approval | None = None
     fields: Fields = ()
     is_record: bool = False
+    checksum: str = ""  # Of a document's bytes.
     # Before redaction, all records of its `group`.
     context: Context | None = None
     # After redaction, the pseudonyms in `text`.
@@ -120,14 +122,20 @@ def is_container(path: Path) -> bool:
     return path.name.lower().endswith(tuple(CONTAINER_REASONS))
 
 
+def is_supported(source: Source) -> bool:
+    """Reports whether its suffix has a reader."""
+    return source.has_suffix(*EXTRACTORS, *RECORD_SUFFIXES, *CONTAINER_REASONS)
+
+
 def read_file(file: Path | Source, filter_member: MemberFilter = check_member) -> Iterator[Contract | Problem]:
     """Yields the contracts of one file or member, and a Problem for each part of it that is not used."""
     source = Source(file) if isinstance(file, Path) else file
     try:
         if not (source.member_names or stat.S_ISREG(storage.get_target_status(source.path).st_mode)):
             yield source.create_problem("unreadable", "not a regular file")
-        elif not source.has_suffix(*EXTRACTORS, *RECORD_SUFFIXES, *CONTAINER_REASONS):
-            yield source.create_problem("unsupported", "save it as .docx, .odt, .rtf, .pdf, .html, .txt or .jsonl")
+        elif not is_supported(source):
+            problem = source.create_problem("unsupported", "save it as .docx, .odt, .rtf, .pdf, .html, .txt or .jsonl")
+            yield dataclasses.replace(problem, checksum=_read_checksum(source))
         elif not source.get_size():
             yield source.create_problem("empty", "it has 0 bytes")
         elif source.has_suffix(*RECORD_SUFFIXES):
@@ -181,10 +189,14 @@ def _create_file_approval(source: Source, version: tuple[int, ...] | None = None
     return Approval(digest.hexdigest(), source.location, (reason,))
 
 
+def _read_checksum(source: Source) -> str:
+    content = source.read_content() if source.needs_checksum or source.member_names else None
+    return format_checksum(len(content), zlib.crc32(content)) if content else ""
+
+
 def _read_document(source: Source) -> Iterator[Contract | Problem]:
     if (content := source.read_content()) is None:
-        yield source.create_problem("unreadable", SIZE_PROBLEM)
-        return
+        raise LimitError(SIZE_PROBLEM)
     *_, suffix = source.location.lower().split(".")
     extraction = EXTRACTORS[f".{suffix}"](content, None if source.member_names else source.path)
     yield from (source.create_problem(kind, detail) for kind, detail in extraction.omissions.items())
@@ -198,6 +210,7 @@ def _read_document(source: Source) -> Iterator[Contract | Problem]:
             approval_key=compute_approval_key(content, extraction),
             file_approval=source.approval,
             fields=source.fields,
+            checksum=format_checksum(len(content), zlib.crc32(content)),
         )
         yield _check_contract(source.location, contract)
 
@@ -232,11 +245,11 @@ def _read_records(source: Source) -> Iterator[Contract | Problem]:
         location, cells = f"{file_location}:{row.number}", row.cells
         fields = (*source.fields, *partitions, *split_cells(row)[1])
         if isinstance(cells, str):
-            yield Problem(location, "unreadable", cells, fields=fields)
+            yield Problem(location, "unreadable", cells, fields=fields, exceeds_limit=cells.startswith(SIZE_PROBLEM))
             continue
         try:
             if _count_characters(record := dict(cells)) > MAXIMUM_CONTRACT_BYTES:
-                raise ValueError(SIZE_PROBLEM)
+                raise LimitError(SIZE_PROBLEM)
             objective, text = _encode_record(record)
             is_pair = objective == "completion" and "prompt" in list_trained_names(record)
             if is_pair and record.get("system") and not has_system_problem:
@@ -252,7 +265,9 @@ def _read_records(source: Source) -> Iterator[Contract | Problem]:
         except UnicodeError:
             yield Problem(location, "unreadable", "it has invalid bytes; save the file as UTF-8", fields=fields)
         except (ValueError, RecursionError) as error:
-            yield Problem(location, "unreadable", str(error), fields=fields)
+            yield Problem(
+                location, "unreadable", str(error), fields=fields, exceeds_limit=isinstance(error, LimitError)
+            )
     if row is None:
         yield source.create_problem("empty", "it has no records")
 

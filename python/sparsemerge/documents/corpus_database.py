@@ -82,16 +82,21 @@ CREATE VIEW passages AS SELECT samples.rowid AS rowid, contract, file, objective
 # A problem has a `group_key` if it withholds all records of that group. `read_count` counts the added parts of a file
 # whose reading was interrupted, and otherwise NULL. Conversations with one digest can differ in their other fields:
 # `chat_sources` has the file that supplied the stored ones, and their digest, or 0 without any.
-# A record of a group has its pseudonyms in `substitutes`, one per line.
+# A record of a group has its pseudonyms in `substitutes`, one per line. A file `lacks_shared_names` if it was read
+# without the names that its contracts have in other files. `checksums` identifies the bytes of a document's copies.
 VERSION_10_CHANGES = """
 ALTER TABLE problems ADD COLUMN group_key INTEGER;
 ALTER TABLE files ADD COLUMN read_count INTEGER;
+ALTER TABLE files ADD COLUMN lacks_shared_names INTEGER;
 ALTER TABLE contracts ADD COLUMN substitutes TEXT;
 CREATE INDEX problems_by_group ON problems (group_key) WHERE group_key IS NOT NULL;
 CREATE TABLE chat_sources (
     contract INTEGER PRIMARY KEY REFERENCES contracts ON DELETE CASCADE,
     file INTEGER REFERENCES files ON DELETE CASCADE, field_digest INTEGER);
 CREATE INDEX chat_sources_by_file ON chat_sources (file);
+CREATE TABLE checksums (
+    contract INTEGER REFERENCES contracts ON DELETE CASCADE, checksum INTEGER, PRIMARY KEY (contract, checksum))
+    WITHOUT ROWID;
 DELETE FROM settings WHERE name = 'excluded_texts';
 """
 # The journal of a withdrawal has the old text. Its deletion is the commit, and EXTRA makes that deletion durable.

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import dataclasses
 import itertools
+import json
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -16,10 +17,11 @@ from sparsemerge.documents.corpus_database import CorpusDatabase
 from sparsemerge.documents.corpus_units import CHECKSUM_SHIFT, assign_units, get_compared_text
 from sparsemerge.documents.evaluation_store import share_evaluation_set
 from sparsemerge.documents.extraction import Problem
-from sparsemerge.documents.fingerprints import compute_group_key, compute_key, compute_key_digest
+from sparsemerge.documents.fingerprints import compute_group_key, compute_key, compute_key_digest, join_fingerprints
 from sparsemerge.documents.parallel_reading import Progress
 from sparsemerge.documents.readings import READER_VERSION
 from sparsemerge.documents.selection import Candidate, Selection
+from sparsemerge.documents.shared_names import list_related_files
 from sparsemerge.documents.signatures import get_signature, list_signatures
 from sparsemerge.documents.similarity import compute_sketch
 from sparsemerge.documents.stopped_runs import erase_contracts
@@ -28,6 +30,8 @@ from sparsemerge.redaction.redactor import mask_substitutes
 
 PASSAGE_LENGTH = 4000
 COMMIT_INTERVAL_SECONDS, LISTING_BATCH_SIZE, DELETION_BATCH_SIZE = 5, 1000, 1000
+# A file that has changed during each of this many further readings is dropped.
+MAXIMUM_REPETITION_COUNT = 3
 INSERT_ABSENT_FILES = "REPLACE INTO absent_files (path) SELECT path FROM files WHERE contract_count AND {}"
 # Sorting once after the first scan avoids a random write per passage. The temporary files hold no text.
 CREATE_KEY_INDEX = """
@@ -64,15 +68,35 @@ class CorpusScan:
         self._outdated_paths = list[bytes]()
         self._file, self._commit_time = _OpenFile(), time.monotonic()
         self._read_counts = dict[Path, int]()  # Of the unchanged files whose reading was interrupted.
+        self._shared_signatures = dict[Path, str | None]()  # Of the files for which the selection has shared names.
 
     def read_files(self, may_be_read: Callable[[bytes], bool]) -> None:
         """Reads new and changed files, and forgets removed and excluded ones. Reports each that may not be read."""
         self._read_changed_files(may_be_read)
-        if self._outdated_paths:
+        for _ in range(MAXIMUM_REPETITION_COUNT):
+            if not (paths := [*self._outdated_paths, *self._share_names()]):
+                return
             if self._selection.paths is not None:
-                self._selection.set_paths(self._outdated_paths)
+                self._selection.set_paths(paths)
                 self._selection.record_covered_files()
             self._read_changed_files(may_be_read)
+        if rows := self._database.execute("SELECT id FROM files WHERE lacks_shared_names").fetchall():
+            self.drop_files(file_id for (file_id,) in rows)
+
+    def _share_names(self) -> list[bytes]:
+        """Returns the files to read again, because they share a "contract" with a file that was read by itself."""
+        database, query = self._database, "SELECT path FROM files WHERE lacks_shared_names"
+        rows = database.execute(query).fetchall() if self._selection.redactor.uses_context else []
+        if not rows:
+            return []
+        paths, source_paths = list_related_files(database, {Path(os.fsdecode(path)) for (path,) in rows})
+        query = "SELECT signature FROM files WHERE path = ?"
+        self._shared_signatures = {path: database.execute(query, [bytes(path)]).fetchone()[0] for path in paths}
+        self._selection.share_names(sorted(source_paths))
+        with database:
+            database.execute("UPDATE files SET lacks_shared_names = 0 WHERE lacks_shared_names")
+            database.executemany("UPDATE files SET signature = NULL WHERE path = ?", [(bytes(path),) for path in paths])
+        return list(map(bytes, paths))
 
     def _read_changed_files(self, may_be_read: Callable[[bytes], bool]) -> None:
         signatures = collections.deque[str | None]()
@@ -241,12 +265,18 @@ class CorpusScan:
             else:
                 file.contract_count += 1
                 file.has_records |= candidate.contract.is_record
-                execute("REPLACE INTO copies VALUES (?, ?)", [file_id, self._add_contract(result, file_id)])
+                contract_id = self._add_contract(result, file_id)
+                execute("REPLACE INTO copies VALUES (?, ?)", [file_id, contract_id])
+                if candidate.checksum is not None:
+                    execute("INSERT OR IGNORE INTO checksums VALUES (?, ?)", [contract_id, int(candidate.checksum[0])])
             if candidate.is_file_quarantined:
                 break
         if file.contract_count:
             rows = [(encoded_path, signature), *((linked, get_signature(linked)) for linked in sorted(linked_paths))]
             self._database.executemany("INSERT INTO dependencies VALUES (?, ?, ?)", [(file_id, *row) for row in rows])
+        is_shared = self._shared_signatures.get(path) == file.signature
+        if self._selection.redactor.uses_context and file.has_records and not is_shared:
+            execute("UPDATE files SET lacks_shared_names = 1 WHERE id = ?", [file_id])
         if linked_paths:  # Without a signature, each scan reads the file again.
             file.signature = None
         self._update_file(None)
@@ -325,6 +355,10 @@ class CorpusScan:
         for contract_id, fingerprints in matcher.index.select_hits(database.iterate_fingerprints(condition)):
             if detail := matcher.describe_overlap(fingerprints):
                 yield contract_id, detail, None
+        query = "SELECT contract, checksum FROM checksums WHERE checksum IN (SELECT value FROM json_each(?))"
+        checksums = matcher.list_checksums()
+        for contract_id, checksum in database.execute(query, [json.dumps(checksums)]).fetchall() if checksums else ():
+            yield contract_id, matcher.describe_overlap(join_fingerprints(checksum, [])) or "", None
 
     def _withhold_contracts(self, matcher: TextMatcher, condition: str) -> bool:
         """Replaces each copy of an overlapping contract that meets the SQL `condition` by a problem of its file."""

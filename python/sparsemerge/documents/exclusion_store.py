@@ -55,6 +55,7 @@ class ExcludedText:
     """A document or record at `location`. Records with one `group_key` are one contract.
 
     For each "contract" value, there is also a text whose only fingerprint is the value's compute_group_key.
+    That of a file without known text is the result of hash_checksum.
     Once it `is_compared` with the other contracts, its `fingerprints` lack those of common text.
     """
 

@@ -37,7 +37,8 @@ MEMBER_PATH_FIELD = "\0path"
 class Problem:
     """Input that is not used. docs/contracts.md lists the values of `kind`.
 
-    It `is_temporary` if its cause is outside the file, such as a permission or a missing renderer.
+    It `is_temporary` if its cause is outside the file, such as a permission or a missing renderer. A file that
+    `exceeds_limit` has text that other programs can read. `checksum` is that of a file whose content is not read.
     """
 
     location: str
@@ -45,6 +46,8 @@ class Problem:
     detail: str
     is_temporary: bool = False
     fields: Fields = ()
+    exceeds_limit: bool = False
+    checksum: str = ""
 
     def is_retried(self, path: Path) -> bool:
         """Reports whether the next scan must read the file at `path` again. Its share may have been unmounted."""
@@ -52,6 +55,15 @@ class Problem:
 
     def __str__(self) -> str:
         return f"{format_location(self.location)!r} is {self.kind}: {self.detail}"
+
+
+class LimitError(ValueError):
+    """An intact file exceeds a limit of the readers."""
+
+
+def format_checksum(byte_count: int, crc: int) -> str:
+    """Identifies a file's bytes by their CRC-32, which a ZIP archive also lists for a member with a password."""
+    return f"{byte_count} {crc}" if byte_count and crc else ""
 
 
 def describe_access_error(location: str, error: OSError) -> Problem:

@@ -61,6 +61,11 @@ def compute_fingerprints(record: dict[str, Any], key: bytes, is_excluded: bool =
     return decode_fingerprints(b"".join(digests))
 
 
+def hash_checksum(checksum: str, key: bytes) -> Fingerprints:
+    """Returns a digest without a sample for the result of extraction.format_checksum."""
+    return decode_fingerprints(hashlib.blake2b(f"checksum {checksum}".encode(), key=key, digest_size=8).digest())
+
+
 def compute_key(text: str, kind: str) -> int:
     """Returns a digest of 63 bits, which depends on no secret."""
     content = text if kind == "text" else f"{kind}\0{text}"

@@ -15,7 +15,15 @@ from tqdm import tqdm
 from sparsemerge.documents import exclusion_store, identities, storage
 from sparsemerge.documents.access_thread import call_in_access_thread
 from sparsemerge.documents.containers import CONTAINER_REASONS, check_member
-from sparsemerge.documents.contracts import RECORD_SUFFIXES, Contract, has_records, is_container, list_groups, read_file
+from sparsemerge.documents.contracts import (
+    RECORD_SUFFIXES,
+    Contract,
+    has_records,
+    is_container,
+    is_supported,
+    list_groups,
+    read_file,
+)
 from sparsemerge.documents.exclusion_store import EXCLUSIONS_FILE_NAME, LIFTED_PREFIX, ExcludedText
 from sparsemerge.documents.exclusions import Exclusion
 from sparsemerge.documents.extraction import Fields, Problem
@@ -23,6 +31,7 @@ from sparsemerge.documents.fingerprints import (
     Fingerprints,
     compute_fingerprints,
     compute_group_key,
+    hash_checksum,
     join_fingerprints,
     load_key,
 )
@@ -39,9 +48,11 @@ from sparsemerge.documents.moved_directories import MoveDetector
 from sparsemerge.documents.parallel_reading import NO_PROGRESS, Files, Progress, read_files
 from sparsemerge.documents.quarantine import check_quarantine, load_approved_keys
 from sparsemerge.documents.readings import READER_VERSION, Readings, ReadingSettings, create_settings
+from sparsemerge.documents.shared_names import find_shared_names
 from sparsemerge.documents.sources import Source
 from sparsemerge.documents.text_matcher import TextMatcher
 from sparsemerge.errors import SparsemergeError
+from sparsemerge.redaction.redactor import SharedNames
 from sparsemerge.redaction.settings import is_redaction_line, load_redactor
 
 logger = logging.getLogger(__name__)
@@ -63,6 +74,7 @@ class Candidate:
     exclusion_problem: Problem | None
     quarantine_problem: Problem | None
     is_file_quarantined: bool  # Then the other contracts of its file need not be read.
+    checksum: Fingerprints | None = None  # The result of hash_checksum for a document.
 
     @property
     def problem(self) -> Problem | None:
@@ -106,7 +118,7 @@ class Selection:
             load_redactor(lines, directory, not is_review),
             load_approved_keys(directory),
         )
-        self._matched = set[Exclusion]()
+        self._matched, self._shared_names = set[Exclusion](), dict[str, SharedNames]()
         self._unread_problems: list[Problem] = []  # Of covered files and directories.
         # The files that record_covered_files could not read completely, so that any of their records may match.
         self.incomplete_files = set[Path]()
@@ -183,14 +195,14 @@ class Selection:
         while self._store_texts(files):  # The other records of a newly excluded "contract" can be in any table.
             files = self._collect_unread_files(may_have_excluded_text)
         self._unread_problems = list({str(problem): problem for problem in self._unread_problems}.values())
-        if problems := [problem for problem in self._unread_problems if problem.is_temporary]:
+        if problems := [problem for problem in self._unread_problems if problem.is_temporary or problem.exceeds_limit]:
             raise SparsemergeError(
                 f"{len(problems)} excluded paths cannot be read, so copies of their text would be trained on: "
                 f"{'; '.join(map(str, problems[:NAMED_PROBLEM_COUNT]))}. Remove the cause or, if they have no copy "
                 "below --data, also pass those paths with --skip"
             )
         if self._unread_problems:
-            message = "%d excluded paths, such as %r, cannot be read as text, so their copies are not recognized"
+            message = "%d excluded paths, such as %r, cannot be read as text, so a conversion of them is not recognized"
             logger.warning(message, len(self._unread_problems), self._unread_problems[0].location)
 
     def record_new_patterns(self) -> None:
@@ -233,7 +245,10 @@ class Selection:
         filter_member = functools.partial(self._filter_covered_member, {file.path for file in files if file.covers})
         if files:  # In Python 3.11, a forked reader would wait for the property's lock if another thread holds it.
             _ = self._walkers
-        results = read_files((file.path for file in files), lambda contract: contract, filter_member)
+        sources = (Source(file.path, needs_checksum=True) for file in files)
+        results = read_files(
+            (source.path if is_supported(source) else source for source in sources), lambda item: item, filter_member
+        )
         save_time = time.monotonic()
         for file, (path, items) in zip(files, _report_progress(results, "excluded files", len(files)), strict=True):
             covers, is_complete = {item for item in self.exclusions if item.pattern in file.covers}, True
@@ -241,7 +256,7 @@ class Selection:
             for item in items:
                 exclusions = covers | {match for match in self._match_fields(item.fields) if not match.is_skip}
                 if isinstance(item, Problem):
-                    is_complete &= not item.is_retried(path)
+                    is_complete &= not (item.is_retried(path) or (exclusions and item.exceeds_limit))
                     self._unread_problems += [item] if exclusions and item.kind in KINDS_WITHOUT_TEXT else []
                 has_groups |= bool(groups := list_groups(item.fields))
                 for group in groups if exclusions else ():  # The matching field can belong to any of them.
@@ -283,6 +298,8 @@ class Selection:
         """Returns those that are new. A record without text still excludes its "contract"."""
         if isinstance(item, Contract):
             group, records = item.group, [compute_fingerprints(item.training_record, self.key, is_excluded=True)]
+        elif item.checksum:
+            group, records = None, [hash_checksum(item.checksum, self.key)]
         elif groups := list_groups(item.fields):
             group, records = groups[-1], []
         else:
@@ -334,6 +351,16 @@ class Selection:
         """Follows record_covered_files. Is listing.list_files with the exclusions."""
         return _report_progress(select_files(self._walkers, self._filter_entry), "contracts", None)
 
+    def share_names(self, paths: Iterable[Path]) -> None:
+        """Makes read_candidates replace the names that a "contract" has in any of `paths` in all of its records."""
+        named_paths = set(map(str, self.named_files))
+
+        def is_approved(contract: Contract) -> bool:
+            approval = contract.file_approval
+            return not approval or approval.path in named_paths or approval.key in self.approved_keys
+
+        self._shared_names = find_shared_names(list(paths), self.redactor, self._filter_member, is_approved)
+
     def read_candidates(
         self, items: Iterable[Path | Problem], convert: Callable[[Candidate], Item], progress: Progress = NO_PROGRESS
     ) -> Files[Item]:
@@ -346,6 +373,8 @@ class Selection:
                 problem = Problem(contract.identifier, "excluded", f"a field matches {min(map(str, exclusions))}")
             approval = None if approval and approval.path in named_paths else approval
             contract = dataclasses.replace(contract, file_approval=approval, fields=())
+            if contract.context and (names := self._shared_names.get(contract.group or "")):
+                contract.context.shared_names = names
             return convert(
                 Candidate(
                     self.redactor.redact_contract(contract, self.key),
@@ -353,6 +382,7 @@ class Selection:
                     problem,
                     check_quarantine(contract, self.approved_keys),
                     approval is not None and approval.key not in self.approved_keys,
+                    hash_checksum(contract.checksum, self.key) if contract.checksum else None,
                 )
             )
 

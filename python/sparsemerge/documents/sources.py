@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import IO, Any
 
 from sparsemerge.documents import storage
-from sparsemerge.documents.extraction import Fields, Problem, describe_access_error
+from sparsemerge.documents.extraction import Fields, LimitError, Problem, describe_access_error
 from sparsemerge.documents.quarantine import Approval
 from sparsemerge.documents.renderers import RendererError
 from sparsemerge.errors import SparsemergeError
@@ -29,6 +29,7 @@ class Source:
         fields: What exclusions match in a member: its path, and the headers of the emails that contain it.
         approval: The one that the file at `path` needs.
         expansion_limit: The number of bytes to which a member that is a container may expand.
+        needs_checksum: Whether a file of an unsupported format is read for the checksum of its Problem.
     """
 
     path: Path
@@ -37,6 +38,7 @@ class Source:
     fields: Fields = ()
     approval: Approval | None = None
     expansion_limit: int = 0
+    needs_checksum: bool = False
 
     @property
     def location(self) -> str:
@@ -85,6 +87,8 @@ class Source:
             return self.create_problem(
                 "unreadable", f"byte {error.start} is not {error.encoding}; save the file as UTF-8"
             )
+        if isinstance(error, LimitError):
+            return dataclasses.replace(self.create_problem("unreadable", str(error)), exceeds_limit=True)
         if isinstance(error, OSError) and error.errno:
             return dataclasses.replace(describe_access_error(self.location, error), fields=self.fields)
         is_temporary = isinstance(error, RendererError | SparsemergeError | MemoryError | PermissionError)

@@ -25,7 +25,7 @@ from sparsemerge.documents.columns import (
 )
 from sparsemerge.documents.decoding import detect_encoding
 from sparsemerge.documents.delimited_text import read_delimited_rows
-from sparsemerge.documents.extraction import Fields, Problem
+from sparsemerge.documents.extraction import Fields, LimitError, Problem
 from sparsemerge.documents.json_objects import JSON_DECODER, list_pairs
 from sparsemerge.documents.parquet import read_parquet_rows
 from sparsemerge.documents.sources import MAXIMUM_CONTRACT_BYTES, Source
@@ -133,8 +133,9 @@ def _rename_columns(source: Source, rows: Iterator[Row | Problem]) -> Iterator[R
     renamers = (create_renamer(name for name, _ in cells) for cells in first_cells if not isinstance(cells, str))
     if not (rename := next(filter(None, renamers), None)):
         is_too_large = any(isinstance(cells, str) and cells.startswith(SIZE_PROBLEM) for cells in first_cells)
-        problem = ("unreadable", SIZE_PROBLEM) if is_too_large else ("unsupported", EXPECTED_COLUMNS)
-        yield from [source.create_problem(*problem)] if first_cells else first_rows
+        if is_too_large:
+            raise LimitError(SIZE_PROBLEM)
+        yield from [source.create_problem("unsupported", EXPECTED_COLUMNS)] if first_cells else first_rows
         return
     for row in itertools.chain(first_rows, rows):
         if isinstance(row, Problem):

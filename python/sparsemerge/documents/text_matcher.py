@@ -31,6 +31,10 @@ class TextMatcher:
         """Has one text for each of `groups`."""
         return OverlapIndex([[text.fingerprints for text in group] for group in self.groups])
 
+    def list_checksums(self) -> list[int]:
+        """Returns the digests of the texts without a sample, which include the results of hash_checksum."""
+        return [int(text.fingerprints[0]) for group in self.groups for text in group if not text.has_sample]
+
     def describe_overlap(self, fingerprints: Fingerprints) -> str | None:
         """Returns the detail of a Problem if the contract overlaps a text."""
         if not (self.groups and (overlaps := self.index.find_overlaps(fingerprints))):

@@ -67,7 +67,8 @@ class NamePseudonymizer:
         if os.getpid() != self._process_id:  # There is one forked reader per core, and it has no OpenMP threads.
             torch.set_num_threads(1)
         if context.names is None:
-            forms = self._find_forms("\n".join(context.texts))
+            is_analyzed = context.digest in context.shared_names.digests
+            forms = ({} if is_analyzed else self._find_forms("\n".join(context.texts))) | context.shared_names.forms
             context.names = forms, TermMatcher(forms)
         (forms, matcher), replacements = context.names, []
         for span in matcher.find_spans(text):

@@ -43,12 +43,26 @@ class Replacement:
     create_substitute: Callable[[int], str] | None = None
 
 
+@dataclasses.dataclass
+class SharedNames:
+    """The `forms` of NamePseudonymizer in all files of one contract, and the Context.digest of each of those files."""
+
+    forms: dict[str, tuple[str, bool]] = dataclasses.field(default_factory=dict)
+    digests: set[bytes] = dataclasses.field(default_factory=set)
+
+
 @dataclasses.dataclass(eq=False)
 class Context:
-    """The `texts` of all records of one contract, and the `names` that NamePseudonymizer has found in them."""
+    """The `texts` of the records of one contract in one file, and the `names` that NamePseudonymizer replaces."""
 
     texts: list[str] = dataclasses.field(default_factory=list)
     names: tuple[dict[str, tuple[str, bool]], TermMatcher] | None = None
+    shared_names: SharedNames = dataclasses.field(default_factory=SharedNames)
+
+    @property
+    def digest(self) -> bytes:
+        """Of `texts`."""
+        return hashlib.sha256(json.dumps(self.texts).encode()).digest()
 
 
 class Pseudonymizer(Protocol):
@@ -93,6 +107,11 @@ class Redactor:
         redacted_text = contract.text if redacted_texts == texts else _join_texts(contract, redacted_texts)
         pseudonyms = tuple(sorted(set(substitutes) - {REDACTION_MARK}))
         return dataclasses.replace(contract, text=redacted_text, substitutes=pseudonyms, context=None)
+
+    def find_names(self, context: Context) -> SharedNames:
+        """Returns those of `context`."""
+        self._find_replacements("", context)
+        return SharedNames(context.names[0] if context.names else {}, {context.digest})
 
     def redact_texts(self, texts: Sequence[str]) -> list[str]:
         """Redacts the consecutive parts of one contract. A term may continue in the next part."""

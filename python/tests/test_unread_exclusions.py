@@ -1,0 +1,91 @@
+"""An excluded file whose text is unknown still withholds its copies, or stops the trainer."""
+
+import contextlib
+import json
+import zipfile
+from pathlib import Path
+
+import pytest
+from document_files import create_word_file, format_paragraph
+from test_containers import create_archive
+from test_corpus import list_texts
+from test_excluded_text import SECRET, print_texts
+from test_exclusions import PUBLIC, enter_directory, scan_texts, write_files
+
+from sparsemerge.documents import containers, contracts, sources, tables
+from sparsemerge.documents.corpus import Corpus
+from sparsemerge.documents.selection import Selection
+from sparsemerge.errors import SparsemergeError
+
+__all__ = ["enter_directory"]
+
+DOCUMENT = create_word_file(format_paragraph((SECRET, "")))
+
+
+def create_encrypted_archive(content):
+    """Sets the flag in the central directory, which a password leaves readable."""
+    archive = bytearray(create_archive({"a.docx": content}))
+    archive[archive.rindex(b"PK\x01\x02") + 8] |= containers.ENCRYPTION_FLAG
+    return bytes(archive)
+
+
+FILES = {
+    "a.docx.bak": DOCUMENT,
+    "a": DOCUMENT,
+    "backup.zip": create_archive({"a.wbk": DOCUMENT}),
+    "encrypted.zip": create_encrypted_archive(DOCUMENT),
+}
+
+
+@pytest.mark.parametrize("name", FILES)
+@pytest.mark.parametrize("order", ["together", "copy first", "copy last", "running trainer"])
+def test_identical_copy_of_an_excluded_file_without_text_is_withheld(name, order, capsys):
+    write_files("data/Litigation/other.txt")
+    original_path, copy_path = Path("data/Litigation", name), Path("data/copy.docx")
+    if order == "copy last":
+        original_path.write_bytes(FILES[name])
+        scan_texts("Litigation")
+        original_path.unlink()
+    copy_path.write_bytes(DOCUMENT)
+    if order in ("copy first", "running trainer"):
+        assert scan_texts("Litigation") > PUBLIC
+    if order != "copy last":
+        original_path.write_bytes(FILES[name])
+    if order == "running trainer":
+        files = Selection(Path("data"), ["Litigation"], Path("member"), is_review=True).iterate_unread_files()
+        with contextlib.closing(Corpus(Path("member/corpus.sqlite"))) as corpus:
+            assert corpus.withhold_files(Path("data"), ["Litigation"], list(filter(None, files)))
+            assert list_texts(corpus) == PUBLIC
+    assert set(print_texts(capsys, exclude=["Litigation"])) == scan_texts("Litigation") == PUBLIC
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("a.txt", b"a " * 3000),
+        ("a.jsonl", json.dumps({"text": "a " * 3000}).encode()),
+        ("a.eml", b"Subject: a\n\n" + b"a " * 3000),
+        ("member.zip", create_archive({"a.txt": b"a " * 3000})),
+        ("expansion.zip", create_archive({"a.txt": b"a " * 1_000_000})),
+        ("method.zip", create_archive({"a.txt": SECRET}, zipfile.ZIP_BZIP2)),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_intact_excluded_file_beyond_a_limit_stops_each_scan_until_it_is_skipped(name, content, monkeypatch):
+    for module in (containers, contracts, sources, tables):
+        monkeypatch.setattr(module, "MAXIMUM_CONTRACT_BYTES", 5000)
+    monkeypatch.setattr(containers, "MINIMUM_EXPANSION_LIMIT", 1_000_000)
+    write_files("data/Litigation/other.txt")
+    Path("data/Litigation", name).write_bytes(content)
+    for _ in range(2):
+        with pytest.raises(SparsemergeError, match=f"copies of their text would be trained on.*{name}.*--skip"):
+            scan_texts("Litigation")
+    assert scan_texts("Litigation", skip=[name]) == PUBLIC
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files share neither bytes nor known text")
+def test_export_of_an_excluded_encrypted_file_is_withheld():
+    write_files("data/Litigation/other.txt")
+    Path("data/Litigation/a.zip").write_bytes(FILES["encrypted.zip"])
+    Path("data/export.txt").write_text(SECRET)
+    assert scan_texts("Litigation") == PUBLIC
