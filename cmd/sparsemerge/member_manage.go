@@ -67,6 +67,13 @@ func newMemberInviteCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		names := make([]*string, len(invitees))
+		for index := range invitees {
+			names[index] = &invitees[index].Name
+		}
+		if err := cluster.ResolveNames(ctx, names...); err != nil {
+			return err
+		}
 		invitations, err := cluster.InviteMembers(ctx, invitees, options)
 		if err != nil {
 			return err

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 func writeTestFile(t *testing.T, content string) string {
@@ -38,23 +36,18 @@ func TestInviteesAsSpreadsheetsSaveThem(t *testing.T) {
 	}
 }
 
-// Otherwise the file would not match a member that an earlier release or an argument has named.
-func TestNameWithInvisibleCharactersEqualsThatOfAnArgument(t *testing.T) {
-	const name = "\ufeffAdler\u200b"
-	invitees, err := ReadInvitees(writeTestFile(t, "name,contracts\n"+name+",1\n"))
+func TestWindows1252ThatPartlyReadsAsUTF8IsRead(t *testing.T) {
+	invitees, err := ReadInvitees(writeTestFile(t, "name,contracts\nM\xfcller,1\nWei\xdf\x96Koch,2\nNESTL\xc9\x92S,3"))
 	require.NoError(t, err)
-	require.Equal(t, []Invitee{{NormalizeName(name), 1}}, invitees)
-	if invitees[0].Name != "Adler" {
-		err = fmt.Errorf("the name is %q, expected \"Adler\"", invitees[0].Name)
-	}
-	knownbug.ExpectFailure(t, "Invisible characters stay in a member's name", err)
+	require.Equal(t, []Invitee{{"Müller", 1}, {"Weiß–Koch", 2}, {"NESTLÉ’S", 3}}, invitees)
 }
 
-// The same bytes are a UTF-8 file with one invalid byte. A wrong guess would store names that cannot be changed.
-func TestWindows1252ThatPartlyReadsAsUTF8IsRefusedWithTheRemedy(t *testing.T) {
-	_, err := ReadInvitees(writeTestFile(t, "name,contracts\nM\xfcller,1\nWei\xdf\x96Koch,2"))
-	require.ErrorContains(t, err, `line 2 is not UTF-8, but other text in the file reads as UTF-8; check the names, and save the file as "CSV UTF-8"`)
-	knownbug.ExpectFailure(t, "`member invite --csv` refuses a Windows-1252 file that partly reads as UTF-8", err)
+// A wrong guess would store names that cannot be changed.
+func TestUTF8WithAnInvalidByteIsRefusedWithTheRemedy(t *testing.T) {
+	for _, name := range []string{"Müller", "Kɔnɛ", "Ɗanɗago", "ߒߞߏ", "Wei\xdf\x96Köch", "AİB"} {
+		_, err := ReadInvitees(writeTestFile(t, "name,contracts\nM\xfcller,1\n"+name+",2"))
+		require.ErrorContains(t, err, `line 2 is not UTF-8, but other text in the file reads as UTF-8; check the names, and save the file as "CSV UTF-8"`, name)
+	}
 }
 
 func TestAmbiguousInviteesAreRefused(t *testing.T) {
@@ -75,6 +68,7 @@ func TestAmbiguousInviteesAreRefused(t *testing.T) {
 		"name,contracts\nA":                  `:2: contracts of "A"`,
 		"name,contracts\n,5":                 ":2: name",
 		"name,contracts\nA,1\nB,2\nA ,3":     `:4: name "A" is also on line 2`,
+		"name,contracts\nA,1\nA\u200b,3":     `is also on line 2`,
 		"name,contracts\nA,1\nB,2\nTotal,3":  "sum of other rows",
 		"name,contracts\n\"A,1\nB,2\nC,3\n":  `missing " in quoted-field`,
 		"name,contracts\nA\x1b[31m,1\nB,2\n": "control character",

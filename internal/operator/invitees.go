@@ -43,13 +43,13 @@ func ReadInvitees(path string) ([]Invitee, error) {
 	lines := map[string]int{}
 	for _, row := range table.Rows {
 		invitee, err := parseInvitee(row, table.Delimiter)
-		if earlier, found := lines[invitee.Name]; found && err == nil {
+		if earlier, found := lines[getVisibleName(invitee.Name)]; found && err == nil {
 			err = fmt.Errorf("name %q is also on line %d", invitee.Name, earlier)
 		}
 		if err != nil && len(problems) < reportedErrorLimit {
 			problems = append(problems, fmt.Errorf("%s:%d: %w", path, row.Line, err))
 		}
-		invitees, lines[invitee.Name] = append(invitees, invitee), row.Line
+		invitees, lines[getVisibleName(invitee.Name)] = append(invitees, invitee), row.Line
 	}
 	if len(problems) > 0 {
 		return nil, fmt.Errorf("nobody was invited; correct these lines:\n%w", errors.Join(problems...))

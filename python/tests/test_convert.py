@@ -1,5 +1,6 @@
 """`sparsemerge-convert`."""
 
+import contextlib
 import json
 import shutil
 import subprocess
@@ -190,6 +191,20 @@ def test_merged_classifier_has_its_labels(
     merged_model, tokens = model_class.from_pretrained("merged"), TOKENS if has_settings else TOKENS[:1]
     torch.testing.assert_close(merged_model(tokens).logits, model(tokens).logits, rtol=0, atol=1e-4)
     assert merged_model.config.id2label == labels or not has_settings
+
+
+@pytest.mark.parametrize("task_type", ["SEQ_CLS", "FEATURE_EXTRACTION"])
+def test_adapter_is_refused_only_if_its_output_depends_on_a_tensor_that_the_checkpoint_lacks(
+    convert_adapter, task_type
+):
+    transformers.BertForMaskedLM(transformers.AutoConfig.for_model("bert", **SIZES)).save_pretrained("base")
+    model_class = transformers.BertForSequenceClassification if task_type == "SEQ_CLS" else transformers.BertModel
+    config = peft.LoraConfig(task_type=task_type, target_modules=["query"], init_lora_weights=False)
+    peft.get_peft_model(model_class.from_pretrained("base"), config).save_pretrained("exported")
+    refusal = pytest.raises(SparsemergeError, match=r"lacks bert\.pooler")
+    with refusal if task_type == "SEQ_CLS" else contextlib.nullcontext():
+        convert_adapter("exported", "merged")
+    assert Path("merged").exists() == (task_type != "SEQ_CLS")
 
 
 @pytest.mark.parametrize("output", ["adapter.gguf", "merged"])

@@ -81,6 +81,8 @@ def score_extraction(actual, expected):
         "1.5m|5.1m",
         "10\u201320|20\u201310",
         "1½|11/2",
+        "$5-€10|$5-10",
+        "5-10%|$5-10",
         "五十|十五",
         "$|€",
         "✓|✗",
@@ -89,6 +91,10 @@ def score_extraction(actual, expected):
 def test_different_values_score_zero(pair):
     first, second = pair.split("|")
     assert score_extraction(first, second) == score_extraction(second, first) == 0
+
+
+def test_section_number_is_not_rounded_like_an_equal_amount():
+    assert score_extraction("Section 1.10 costs $1.1", "Section 1.1 costs $1.10") == pytest.approx(0.75)
 
 
 def test_unit_counts_although_its_number_also_occurs_without_one():
@@ -112,6 +118,11 @@ def test_unit_counts_although_its_number_also_occurs_without_one():
         "(30)|30",
         "10\u201320|10-20",
         "5%-10%|5% - 10%",
+        "5%-10%|5-10%",
+        "$5 \u2013 $10|$5-10",
+        "2019-2020|2019 - 2020",
+        "January 5,2020|January 5, 2020",
+        "1,2,3|1, 2, 3",
         "\uff11\uff12|12",
         "_Ohio_|ohio",
         "§|§",

@@ -1,12 +1,15 @@
 package operator_test
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/operator"
 	"sparsemerge/internal/operator/localcluster/clustertest"
 )
 
@@ -30,4 +33,28 @@ func TestSuspendedMemberIsNotReinvitedDuringAnUpgrade(t *testing.T) {
 	}
 	c.enrolMember("new-key", "suspended", "--reinvite")
 	require.Equal(t, protocol.MemberSuspended, c.getMembersByName()["suspended"].State)
+}
+
+func TestInvisibleCharactersNeitherStayInANameNorCreateASecondMember(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	earlierNames := []string{"Bolt\u200b", "Crane", "\ufeffCrane"} // As an earlier release has stored them.
+	for _, name := range earlierNames {
+		_, err := c.cluster.Operator.InviteMembers(t.Context(), []operator.Invitee{{Name: name, ContractCount: 1}}, operator.InvitationOptions{Lifetime: time.Hour})
+		require.NoError(t, err)
+	}
+	path := filepath.Join(c.directory, "firms.csv")
+	require.NoError(t, os.WriteFile(path, []byte("name,contracts\n\ufeffAdler \u200b Roth,1\n"), 0o600))
+	c.runCommand("member", "invite", "--csv", path)
+	for _, name := range []string{"\ufeffAdler \u200b Roth", "Adler Roth", "Bolt\u200b", "Bolt"} {
+		c.runCommand("member", "invite", name, "--reinvite")
+		c.expectError(4, "", "member", "invite", name, "--contracts", "1")
+		c.runCommand("member", "set-weight", name, "7")
+	}
+	c.runCommand("member", "set-weight", "\ufeffCrane", "7")
+	counts := map[string]uint32{}
+	for name, member := range c.getMembersByName() {
+		counts[name] = member.ContractCount
+	}
+	require.Equal(t, map[string]uint32{"Adler Roth": 7, "Bolt\u200b": 7, "Crane": 1, "\ufeffCrane": 7}, counts)
 }

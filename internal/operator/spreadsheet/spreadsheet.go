@@ -20,6 +20,10 @@ import (
 
 var delimiters = []rune{',', ';', '\t', '|'}
 
+// accidentalUTF8 matches what Windows-1252 forms with ß or É before a dash or a quotation mark, and no name has:
+// a letter of Syriac, Thaana or N'Ko after a Latin one, or a lowercase phonetic letter after two capitals.
+var accidentalUTF8 = regexp.MustCompile(`[A-Za-z][\x{700}-\x{7ff}]|[A-Z]{2}[\x{250}-\x{260}]`)
+
 // Table holds the requested columns of the rows around a header.
 type Table struct {
 	Delimiter rune
@@ -37,7 +41,9 @@ type Row struct {
 // list of accepted headings in lowercase; letter case, spaces and punctuation in the file's headings are ignored.
 func ReadTable(content []byte, columns ...[]string) (Table, error) {
 	if !utf8.Valid(content) {
-		if bytes.ContainsFunc(bytes.ToValidUTF8(content, nil), func(character rune) bool { return character > unicode.MaxASCII }) {
+		// A replacement keeps the bytes around an invalid one from forming a character.
+		validText := accidentalUTF8.ReplaceAll(bytes.ToValidUTF8(content, []byte("?")), nil)
+		if bytes.ContainsFunc(validText, func(character rune) bool { return character > unicode.MaxASCII }) {
 			line := slices.IndexFunc(bytes.Split(content, []byte("\n")), func(line []byte) bool { return !utf8.Valid(line) }) + 1
 			return Table{}, fmt.Errorf(`line %d is not UTF-8, but other text in the file reads as UTF-8; check the names, and save the file as "CSV UTF-8"`, line)
 		}

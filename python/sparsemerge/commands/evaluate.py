@@ -73,7 +73,11 @@ def create_parser() -> argparse.ArgumentParser:
         type=Path,
         help="cluster directory (default: $SPARSEMERGE_CLUSTER, or cluster)",
     )
-    parser.add_argument("--run", default="", help="name or id of the run (default: the production run)")
+    parser.add_argument(
+        "--run",
+        default="",
+        help="name or id of the run; with --report, an experiment's name or an id (default: the production run)",
+    )
     parser.add_argument("--plot", type=Path, metavar="FILE", help="PNG file (default: CLUSTER/evaluations/RUN.png)")
     parser.add_argument(
         "--evaluation-tokens",

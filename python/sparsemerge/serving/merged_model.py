@@ -39,7 +39,10 @@ def load_adapter(directory: Path, base_model: str | None, dtype: str) -> tuple[P
             f"this GGUF adapter can express; {ADVICE}"
         )
     base_model, settings = base_model or config.base_model_name_or_path, TrainerSettings.read_file(directory)
-    model = _load_with_head(base_model, config, tensors, dtype=dtype, **_read_head_options(settings))
+    missing_names = set[str]()
+    model = _load_with_head(
+        base_model, config, tensors, missing_names=missing_names, dtype=dtype, **_read_head_options(settings)
+    )
     check_base_model(model, settings.base_model_samples, config.base_model_name_or_path)
     check_base_config(model, settings.base_model_config)
     if names := sorted(get_peft_model_state_dict(model, save_embedding_layers=False).keys() - tensors.keys()):
@@ -50,6 +53,7 @@ def load_adapter(directory: Path, base_model: str | None, dtype: str) -> tuple[P
         raise SparsemergeError(f"the adapter does not fit {base_model}: {error}") from error
     if names:
         raise SparsemergeError(f"{base_model} has no layer for the adapter's tensor {names[0]}")
+    _check_missing_tensors(model, missing_names, base_model)
     model.config.use_cache = model.config.get_text_config().use_cache = True
     return model, tensors
 
@@ -114,6 +118,22 @@ def compute_probe_output(model: Any) -> torch.Tensor | None:
         return None
     predictions = compute_predictions(model, PROBE_TOKENS)
     return torch.cat([part.flatten() for part in (predictions.logits, predictions.features) if part is not None])
+
+
+@torch.no_grad()
+def _check_missing_tensors(model: PeftModel, missing_names: set[str], base_model: str) -> None:
+    """Refuses `model` if its output depends on one of these base tensors. Those of modules_to_save have other names."""
+    for full_name, tensor in model.get_base_model().named_parameters():
+        if (name := full_name.replace(".base_layer.", ".")) in missing_names:
+            expected, original = compute_probe_output(model), tensor.clone()
+            tensor.add_(torch.randn_like(tensor))
+            actual = compute_probe_output(model)
+            tensor.copy_(original)
+            if expected is not None and actual is not None and not torch.equal(actual, expected):
+                raise SparsemergeError(
+                    f"the checkpoint {base_model!r} lacks {name}, which is random at each load and changes the output; "
+                    "pass the model that the adapter was trained on with --base-model"
+                )
 
 
 def _read_head_options(settings: TrainerSettings) -> dict[str, Any]:

@@ -23,6 +23,9 @@ GROUPED_INTEGER = regex.compile(r"^[1-9]\d{0,2}(?:([,' ])\d{2,3})*?([,' ])\d{3}(
 # Three decimals can be a group of thousands.
 SHORT_DECIMAL = regex.compile(r"-?\d+\.\d\d?")
 SEPARATOR_SPELLINGS = str.maketrans("\u2010\u2012\u2013\u2212\u2044\u2019", "----/'")
+# A range, a list or a date.
+NUMBER_SEQUENCE = regex.compile(r"(?<![\w.])\p{Sc}?\d[\d.]*%?(?: ?[-,] ?\p{Sc}?\d+(?:\.\d+)*%?)+")
+REPEATED_UNIT = regex.compile(r"^(?:(?P<start>[\d.,]+)%(?=-[\d.,]+%$)|(?P<start>(?P<unit>\p{Sc})[\d.,]+-)(?P=unit))")
 # NFKC would join these characters to a preceding digit, and turn 1½ into 11/2.
 DIGIT_SUFFIX = regex.compile(r"(?<=\d)(?=\p{No})")
 
@@ -36,7 +39,12 @@ class Word(NamedTuple):
 
 def split_word_pair(actual: str, expected: str) -> tuple[list[str], list[str]]:
     """Returns the words of both texts. A number's units are compared if both texts have that number with one."""
-    actual_words, expected_words = _split_words(actual), _split_words(expected)
+    actual_text, expected_text = _normalize_text(actual), _normalize_text(expected)
+    spellings = {_compute_sequence_key(text): text for text in NUMBER_SEQUENCE.findall(expected_text)}
+    actual_words, expected_words = (
+        _split_words(NUMBER_SEQUENCE.sub(lambda match: spellings.get(_compute_sequence_key(match[0]), match[0]), text))
+        for text in (actual_text, expected_text)
+    )
     if expected and not expected_words:  # Such as a currency symbol or a check mark.
         return actual.split(), expected.split()
     actual_amounts, expected_amounts = (
@@ -46,7 +54,7 @@ def split_word_pair(actual: str, expected: str) -> tuple[list[str], list[str]]:
     def format_word(word: Word) -> str:
         value = _strip_zeros(word.text)
         if value in actual_amounts and value in expected_amounts:
-            return value + word.unit
+            return value + word.unit if word.unit or "." not in value else word.text
         # Without a unit, 1.10 can be the section after 1.9.
         return value if value in actual_amounts or value in expected_amounts or "." not in value else word.text
 
@@ -57,8 +65,16 @@ def _strip_zeros(text: str) -> str:
     return text.rstrip("0").rstrip(".") if SHORT_DECIMAL.fullmatch(text) else text
 
 
+def _normalize_text(text: str) -> str:
+    return unicodedata.normalize("NFKC", DIGIT_SUFFIX.sub(" ", text)).casefold().translate(SEPARATOR_SPELLINGS)
+
+
+def _compute_sequence_key(text: str) -> str:
+    """Is equal for the spellings of a NUMBER_SEQUENCE that differ in their spaces, or repeat the unit of a range."""
+    return REPEATED_UNIT.sub(r"\g<start>", text.replace(" ", ""))
+
+
 def _split_words(text: str) -> list[Word]:
-    text = unicodedata.normalize("NFKC", DIGIT_SUFFIX.sub(" ", text)).casefold().translate(SEPARATOR_SPELLINGS)
     return [_parse_number(match) if match["number"] else Word(match[0]) for match in WORD.finditer(text)]
 
 

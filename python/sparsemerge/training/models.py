@@ -51,17 +51,23 @@ def load_tokenizer(base_model: str, revision: str | None = None) -> transformers
     return _load_pretrained(transformers.AutoTokenizer, base_model, revision=revision)
 
 
-def load_model(base_model: str, config: PeftConfig, **options: Any) -> PeftModel:
+def load_model(base_model: str, config: PeftConfig, missing_names: set[str] | None = None, **options: Any) -> PeftModel:
     """Loads `config.revision` of a base model with `from_pretrained(**options)`, and adds a newly initialized adapter.
 
     Dropout is off. "all-linear" selects the linear layers that text can train. If `config` names a base model,
-    `base_model` is a copy of it, and a saved adapter keeps the name in `config`.
+    `base_model` is a copy of it, and a saved adapter keeps the name in `config`. The names of the tensors that the
+    checkpoint lacks are added to `missing_names`.
     """
     _import_bitsandbytes_offline()
     options = {"revision": config.revision, **options}
     location = {key: options[key] for key in ("revision", "cache_dir", "local_files_only") if key in options}
     base_config = _load_pretrained(transformers.AutoConfig, base_model, **location)
-    model = _load_pretrained(_choose_model_class(base_config, config), base_model, **options)
+    model_class = _choose_model_class(base_config, config)
+    if missing_names is None:
+        model = _load_pretrained(model_class, base_model, **options)
+    else:
+        model, report = _load_pretrained(model_class, base_model, output_loading_info=True, **options)
+        missing_names.update(report["missing_keys"])
     model.config.use_cache = model.config.get_text_config().use_cache = False
     model.name_or_path = model.config.name_or_path = config.base_model_name_or_path or str(base_model)
     keep_quantized_layers_differentiable(model)
