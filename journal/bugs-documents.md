@@ -1035,7 +1035,7 @@ An RTF paragraph loses its number if only deleted text lies between it and a pag
 
 **Why it stays.** The bytes do not tell the two cases apart. A wrong guess stores garbled names, which cannot be changed. The refusal changes nothing, and saving as "CSV UTF-8" resolves it.
 
-**Test.** `TestWindows1252ThatPartlyReadsAsUTF8IsRefusedWithTheRemedy`.
+**Later** [the common cases were told apart](bug-windows-1252-list-refused.md).
 
 **Second reader.** An independent model found that marking the refusal as an expected failure kept the check of its message.
 

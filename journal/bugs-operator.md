@@ -28,7 +28,7 @@ In three runs with 64, 400 and 400 concurrent commands, none reached the limit. 
 
 **Test.** `TestACommandSucceedsAfterManyConcurrentOnesOutdatedItsAttempts`.
 
-## Invisible characters of a CSV file became part of a name (open)
+## Invisible characters of a CSV file became part of a name
 
 **How it showed.** A zero-width space, or a byte order mark in the middle of the file, stayed in the name.
 
@@ -39,7 +39,7 @@ In three runs with 64, 400 and 400 concurrent commands, none reached the limit. 
 
 The finder also noted that an unquoted `A,120,000` under `name,contracts,note` gives 120 contracts. That is a valid row with three cells, so it stays.
 
-**Test.** `TestNameWithInvisibleCharactersEqualsThatOfAnArgument` checks the match, and has the expected failure.
+**Fix.** [A later one](bug-invisible-characters-in-names.md) compares the name with the stored ones.
 
 ## `member invite --csv` omitted firms, and garbled names
 

@@ -210,9 +210,27 @@ def test_damaged_or_newer_approvals_are_an_error(run_review):
     run_review("approve", "*")
     path = Path("member", quarantine.FILE_NAME)
     assert path.stat().st_mode & 0o777 == 0o600
-    path.write_text(json.dumps({"format_version": 2}))
-    with pytest.raises(SparsemergeError, match="format version 2, expected 1"):
+    path.write_text(json.dumps({"format_version": 1, "approvals": json.loads(path.read_text())["approvals"]}))
+    assert len(scan_texts()) == 4
+    path.write_text(json.dumps({"format_version": 3}))
+    with pytest.raises(SparsemergeError, match="format version 3, expected 2"):
         scan_texts()
     path.write_bytes(b"damaged" * 100)
     with pytest.raises(SparsemergeError, match="is damaged"):
         scan_texts()
+
+
+def test_old_copy_of_the_approvals_undoes_no_revocation(run_review):
+    path, copies = Path("member/approvals.json"), []
+    for _ in range(2):
+        run_review("approve", "terms.html", "redline.pdf")
+        assert len(scan_texts()) == 3
+        copies.append(path.read_bytes())
+        run_review("revoke", "terms.html")
+    for content in copies:
+        path.write_bytes(content)
+        assert len(scan_texts()) == 2
+        run_review("approve", "Web/terms.html")
+        assert "Terms of the first site" not in scan_texts()
+    run_review("approve", "terms.html")
+    assert len(scan_texts()) == 4

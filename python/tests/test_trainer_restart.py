@@ -9,6 +9,7 @@ from tiny_models import create_model
 from transformers import AutoTokenizer
 
 import sparsemerge
+from sparsemerge.commands import review
 
 # Replaces the run during the first call of a function that precedes the first task.
 REPLACING_PROGRAM = """
@@ -61,6 +62,29 @@ def test_running_trainer_discards_withdrawn_contracts(consortium, adapter_direct
     assert consortium.read_log("firm").count("INFO loading ") == 1
     consortium.run_command("run", "stop")
     assert trainer.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_restored_files_do_not_undo_a_revocation(consortium, adapter_directory, contracts_directory, tmp_path):
+    def review_table(command):
+        flags = [command, "--reason=table", f"--data={data_directory}", f"--directory={directory}"]
+        review.run_review(review.create_parser().parse_args(flags))
+
+    data_directory = shutil.copytree(contracts_directory, tmp_path / "data")
+    (data_directory / "a.csv").write_text("text\nA privileged memorandum.\n")
+    directory = consortium.enroll_member("firm")
+    review_table("approve")
+    approvals = (directory / "approvals.json").read_bytes()
+    consortium.create_run(adapter_directory, rounds=10_000, deadline_seconds=60)
+    trainer = consortium.start_trainer("firm", data_directory)
+    wait_until(lambda: consortium.get_run()["trained_round_count"])
+    review_table("revoke")
+    wait_until(lambda: "read 120 contracts" in consortium.read_log("firm"))
+    expected_count = consortium.get_run()["trained_round_count"] + 2
+    wait_until(lambda: consortium.get_run()["trained_round_count"] >= expected_count)
+    (directory / "exclusions.txt").unlink()
+    (directory / "approvals.json").write_bytes(approvals)
+    assert trainer.wait(TIMEOUT_SECONDS) == 1
+    assert "exclusions.txt is missing" in consortium.read_log("firm")
 
 
 def train_with_replacement(consortium, contracts_directory, module, function):

@@ -11,6 +11,7 @@ from sparsemerge.documents import quarantine, storage
 from sparsemerge.documents.access_thread import map_accesses, record_access
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.documents.directory_changes import DirectoryChecker
+from sparsemerge.documents.exclusion_store import EXCLUSIONS_FILE_NAME
 from sparsemerge.documents.listing import Roots, create_path_filter, list_roots
 from sparsemerge.documents.selection import Selection, UnreadFile, may_have_excluded_text
 from sparsemerge.documents.signatures import get_signature
@@ -86,7 +87,8 @@ class ChangeFinder:
     def check_passages(self, required_keys: Sequence[int], optional_keys: Sequence[int]) -> Findings:
         """Checks the approvals, the files of `required_keys` and, for a limited time, those of `optional_keys`."""
         file_ids = set[int]()
-        signature = get_signature(bytes(self._corpus.directory / quarantine.FILE_NAME))
+        names = quarantine.FILE_NAME, EXCLUSIONS_FILE_NAME  # The latter has the revocations.
+        signature = " ".join(get_signature(bytes(self._corpus.directory / name)) for name in names)
         if signature != self._approvals_signature and not (file_ids := set(self._corpus.iterate_revoked_files())):
             self._approvals_signature = signature
         file_ids.update(self._check_passages(required_keys))

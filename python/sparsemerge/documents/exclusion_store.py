@@ -28,6 +28,9 @@ DATABASE_FILE_NAME = "covered-files.sqlite"
 MARKER_FILE_NAME = "covered-files.created"
 # Only a line with the first prefix ends an exclusion, because a deleted line looks like a restored file.
 LIFTED_PREFIX, CONFIRMED_PREFIX = "lifted:", "confirmed:"
+# The agent counts such a line as a pattern, and so notices when a restored directory lacks it.
+REVOKED_PREFIX = "revoked:"
+RESERVED_PREFIXES = (LIFTED_PREFIX, CONFIRMED_PREFIX, REVOKED_PREFIX)
 FORMAT_VERSION = 4
 # `lift_count` counts the lines that lifted the pattern before it was added again. `is_lifted` is set from a lift until
 # then. The other columns are those of Exclusion and ExcludedText.
@@ -113,12 +116,23 @@ def store_patterns(directory: Path, flags: Sequence[str]) -> None:
         for pattern, lift_count in _select_rows(database, is_lifted=True).items():
             lines += [f"{LIFTED_PREFIX} {pattern}"] * (lift_count - lift_counts[pattern]) * (pattern in patterns)
         if lines:
-            content = b"\n".join([*_read_content(directory).splitlines(), *map(os.fsencode, lines), b""])
-            replace_file(directory / EXCLUSIONS_FILE_NAME, content)
+            _append_lines(directory, lines)
         query = "REPLACE INTO patterns (pattern, lift_count, is_lifted) VALUES (?, ?, 1)"
         database.executemany(query, [(os.fsencode(pattern), lift_counts[pattern]) for pattern in ended_patterns])
         database.execute("DELETE FROM texts WHERE generation NOT IN (SELECT generation FROM patterns)")
         _insert_lines(database, directory)
+
+
+def list_revocations(directory: Path) -> list[list[str]]:
+    """Returns the `words` of each call of store_revocation."""
+    lines = (line for line in _read_lines(directory) if line.startswith(REVOKED_PREFIX))
+    return list(filter(None, (line.removeprefix(REVOKED_PREFIX).split() for line in lines)))
+
+
+def store_revocation(directory: Path, words: Sequence[str]) -> None:
+    """Appends a line with REVOKED_PREFIX to the text file."""
+    with _open_database(directory, is_writable=True):  # The transaction excludes the file's other writers.
+        _append_lines(directory, [" ".join([REVOKED_PREFIX, *words])])
 
 
 def load_exclusions(directory: Path, patterns: Sequence[str]) -> list[Exclusion]:
@@ -206,9 +220,9 @@ def _select_exclusion(database: sqlite3.Connection, pattern: str) -> Exclusion |
 
 def _parse_flag(flag: str) -> str:
     pattern = flag.strip()
-    if not pattern or "\n" in pattern or "\r" in pattern or pattern.startswith((LIFTED_PREFIX, CONFIRMED_PREFIX)):
+    if not pattern or "\n" in pattern or "\r" in pattern or pattern.startswith(RESERVED_PREFIXES):
         raise SparsemergeError(
-            f"--exclude {flag!r} is empty, has a line break, or begins with `{LIFTED_PREFIX}` or `{CONFIRMED_PREFIX}`; "
+            f"--exclude {flag!r} is empty, has a line break, or begins with one of {' '.join(RESERVED_PREFIXES)}; "
             "write ? for such a character"
         )
     return pattern
@@ -225,11 +239,20 @@ def _read_content(directory: Path) -> bytes:
     return content
 
 
+def _read_lines(directory: Path) -> list[str]:
+    return [os.fsdecode(line.removeprefix(b"\xef\xbb\xbf")).strip() for line in _read_content(directory).splitlines()]
+
+
+def _append_lines(directory: Path, lines: Sequence[str]) -> None:
+    content = b"\n".join([*_read_content(directory).splitlines(), *map(os.fsencode, lines), b""])
+    replace_file(directory / EXCLUSIONS_FILE_NAME, content)
+
+
 def _parse_lines(directory: Path) -> tuple[list[str], collections.Counter[str]]:
     """Returns the patterns, and the number of lines that lift each pattern."""
-    lines = [os.fsdecode(line.removeprefix(b"\xef\xbb\xbf")).strip() for line in _read_content(directory).splitlines()]
+    lines = _read_lines(directory)
     lifted_patterns = (line.removeprefix(LIFTED_PREFIX).strip() for line in lines if line.startswith(LIFTED_PREFIX))
-    patterns = [line for line in lines if line and not line.startswith((LIFTED_PREFIX, CONFIRMED_PREFIX))]
+    patterns = [line for line in lines if line and not line.startswith(RESERVED_PREFIXES)]
     return patterns, collections.Counter(lifted_patterns)
 
 

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import secrets
 import shlex
 from collections.abc import Collection, Iterable
 from pathlib import Path
@@ -9,6 +10,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import filelock
 
+from sparsemerge.documents.exclusion_store import list_revocations, store_revocation
 from sparsemerge.documents.extraction import Extraction, Problem
 from sparsemerge.documents.storage import format_location
 from sparsemerge.durable import replace_file
@@ -17,7 +19,9 @@ from sparsemerge.errors import SparsemergeError
 if TYPE_CHECKING:
     from sparsemerge.documents.contracts import Contract
 
-FILE_NAME, FORMAT_VERSION = "approvals.json", 1
+FILE_NAME, FORMAT_VERSION = "approvals.json", 2
+# A revocation is a line of exclusions.txt with a random id and this many digits of each key.
+REVOKED_KEY_LENGTH = 16
 
 
 class Approval(NamedTuple):
@@ -60,12 +64,19 @@ def load_approved_keys(member_directory: Path) -> frozenset[str]:
 
 
 def load_approvals(member_directory: Path) -> list[Approval]:
-    """Returns all approvals, including those of changed, removed and excluded files."""
+    """Returns all approvals, including those of changed, removed and excluded files.
+
+    It applies the revocations whose ids the file lacks, so that an old copy of the file does not undo them.
+    """
     try:
         content = json.loads((path := member_directory / FILE_NAME).read_bytes())
-        if (version := content["format_version"]) != FORMAT_VERSION:
+        if (version := content["format_version"]) not in (1, FORMAT_VERSION):
             raise SparsemergeError(f"{path} has format version {version}, expected {FORMAT_VERSION}; upgrade")
-        return [Approval(key, location, tuple(reasons)) for key, location, reasons in content["approvals"]]
+        applied_ids = set(content.get("revocations", ()))
+        revocations = (words for words in list_revocations(member_directory) if words[0] not in applied_ids)
+        revoked_keys = {key for _, *keys in revocations for key in keys}
+        approvals = (Approval(key, location, tuple(reasons)) for key, location, reasons in content["approvals"])
+        return [item for item in approvals if item.key[:REVOKED_KEY_LENGTH] not in revoked_keys]
     except FileNotFoundError:
         return []
     except (ValueError, LookupError, TypeError) as error:
@@ -75,6 +86,10 @@ def load_approvals(member_directory: Path) -> list[Approval]:
 def update_approvals(member_directory: Path, added: Iterable[Approval], revoked_keys: Collection[str] = ()) -> None:
     """Makes all changes durably, or none."""
     with filelock.FileLock(f"{member_directory / FILE_NAME}.lock", mode=0o600):
-        approvals = sorted(item for item in {*load_approvals(member_directory), *added} if item.key not in revoked_keys)
-        content = json.dumps({"format_version": FORMAT_VERSION, "approvals": approvals})
+        if revoked_keys:
+            keys = sorted(key[:REVOKED_KEY_LENGTH] for key in revoked_keys)
+            store_revocation(member_directory, [secrets.token_hex(4), *keys])
+        approvals = sorted({*load_approvals(member_directory), *added})
+        applied_ids = [words[0] for words in list_revocations(member_directory)]
+        content = json.dumps({"format_version": FORMAT_VERSION, "approvals": approvals, "revocations": applied_ids})
         replace_file(member_directory / FILE_NAME, content.encode())
