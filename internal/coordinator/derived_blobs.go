@@ -99,6 +99,7 @@ func newVersionFollower(run *runMachine, log *commandLog, weights *weightsCache,
 		{name: "checkpoint", isDue: (*round.Run).IsCheckpointDue, build: buildCheckpoint},
 		// A request for a plan awaits these blobs only for viewTimeout, and then gets a larger download.
 		{name: "compressed checkpoint", isDue: (*round.Run).IsCompressedCheckpointDue, build: f.buildCompressedCheckpoint, maximumDelay: viewTimeout / 6},
+		{name: "backward refinement", isDue: (*round.Run).IsBackwardRefinementDue, build: f.buildBackwardRefinement, maximumDelay: viewTimeout / 6},
 	}
 	return f
 }
@@ -205,6 +206,20 @@ func (f *versionFollower) buildCompressedCheckpoint(ctx context.Context, built *
 	built.storeBlob(&checkpoint.Blob, func(writer io.Writer) error { return weights.WriteCompressedCheckpoint(writer, version.Values) })
 	built.storeBlob(&checkpoint.Refinement, func(writer io.Writer) error {
 		return weights.WriteRefinement(version.Partitioning, writer, version.Values, manifest.Preview.Grids)
+	})
+	return nil
+}
+
+func (f *versionFollower) buildBackwardRefinement(ctx context.Context, built *derivedBlobs, last *model.Model) error {
+	refinement := &round.BackwardRefinement{Run: last.Run, From: last.Version}
+	f.run.readRun(func(_ *round.State, run *round.Run) { refinement.Version = run.Evaluation.GetSelection().BestVersion })
+	built.command.AddBackwardRefinement = refinement
+	best := &model.Model{Run: last.Run, Partitioning: last.Partitioning, Values: make([]float32, len(last.Values))}
+	if err := best.SynchronizeVersion(ctx, f.weights.source, refinement.Version); err != nil {
+		return err
+	}
+	built.storeBlob(&refinement.Blob, func(writer io.Writer) error {
+		return weights.WriteBackwardRefinement(last.Partitioning, writer, best.Values, last.Values)
 	})
 	return nil
 }

@@ -142,7 +142,7 @@ func (d *downloadService) handlePreviewPlan(call *apiCall) (any, error) {
 	return step, err
 }
 
-// handlePlan waits for the compressed checkpoint of a run that has just finished, because all members then ask for it.
+// handlePlan waits for the compressed checkpoint and the refinements of a run that has just finished, because all members then ask for them.
 func (d *downloadService) handlePlan(call *apiCall) (any, error) {
 	query := call.request.URL.Query()
 	from, err := parseLocalVersion(query)
@@ -157,6 +157,7 @@ func (d *downloadService) handlePlan(call *apiCall) (any, error) {
 			if query.Has(protocol.QueryCompressed) {
 				plan, err = run.PlanCompressedDownload(version, from)
 				isPending = run.IsCompressedCheckpointDue() && version == run.GetVersion() && plan.Checkpoint.Size > 0
+				isPending = isPending || (from != nil && run.IsBackwardRefinementDue() && run.IsBackwardDownload(version, *from))
 				return err
 			}
 			plan, err = run.PlanDownload(version, from)

@@ -212,12 +212,9 @@ func advanceWait(wait *round.VoteWait, interval time.Duration, run *round.Run, c
 	return wait.IsExpired || wait.Elapsed >= wait.LastExpected+delay
 }
 
-// computeExactDownloadTime returns what a voter on the slowest link needs to replace its previews: the last version, and the
+// computeExactDownloadTime returns what a voter on the slowest link needs for the last version, and for the
 // best one as a checkpoint and as many bytes of deltas.
 func computeExactDownloadTime(run *round.Run) time.Duration {
 	const checkpointCount, bitsPerParameter = 3, 32
-	if len(run.Retained.Previews) == 0 {
-		return 0
-	}
 	return protocol.ConvertSeconds(checkpointCount * bitsPerParameter * float64(run.ParameterCount) / (1e6 * run.Settings.SlowestLinkMbit))
 }

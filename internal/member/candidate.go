@@ -36,7 +36,7 @@ func (c *TrainerClient) GetCandidate(ctx context.Context, run protocol.RunID) (v
 	return vector, err
 }
 
-// handleCandidate leaves the link to the last version of a finished run, which every vote needs and which usually suffices.
+// handleCandidate leaves the link to the last version of a finished run, which every vote needs and from which the best is cheap.
 func (f *resultFetcher) handleCandidate(request *http.Request) (any, error) {
 	run, err := parseRunID(request)
 	if err != nil {

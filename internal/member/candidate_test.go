@@ -25,6 +25,42 @@ func (m *testMember) countDownloadedBytes(purpose string) (size int64) {
 	return size
 }
 
+func TestVoterReachesTheBestVersionFromTheLast(t *testing.T) {
+	t.Parallel()
+	f := startCatchUp(t, 1.5)
+	m := f.returning
+	bestVersion, _ := f.advanceRun(5)
+	m.startAgent()
+	m.waitForStatus("the member has caught up", func(status member.Status) bool { return status.Version == bestVersion })
+	for _, voter := range []*testMember{m, f.other} {
+		for _, evaluation := range []protocol.Evaluation{{Loss: 3, BaseLoss: 3}, {Version: bestVersion, Loss: 2, BaseLoss: 3, IsPreview: true}} {
+			require.NoError(t, voter.trainer.SubmitEvaluation(t.Context(), member.EvaluationRequest{Run: f.run, Evaluation: evaluation}))
+		}
+	}
+	waitUntil(t, "the version is nominated", func() bool {
+		result, err := f.Operator.Client.WaitForResult(t.Context(), f.run)
+		return err == nil && result.UnconfirmedVersion == bestVersion
+	})
+	f.advanceRun(2)
+	f.controlRun(protocol.ActionStop)
+	var task *member.Task
+	waitUntil(t, "the run has finished", func() bool { task = m.waitForTask(); return task.State == member.TaskFinished })
+	countReceivedBytes := func() int64 {
+		return m.waitForStatus("the agent answers", func(member.Status) bool { return true }).BytesReceived
+	}
+	previousBytes := countReceivedBytes()
+	candidate, err := m.trainer.GetCandidate(t.Context(), f.run)
+	require.NoError(t, err)
+	require.Equal(t, bestVersion, candidate.Version)
+	require.False(t, candidate.IsPreview)
+	m.checkVector(candidate)
+	plan, err := f.Operator.Client.GetCompressedPlan(t.Context(), f.run, bestVersion, &task.Version)
+	require.NoError(t, err)
+	require.Less(t, countReceivedBytes()-previousBytes, plan.BackwardRefinement.Size+2*overheadBytes)
+	require.Less(t, plan.BackwardRefinement.Size, plan.Checkpoint.Size/2)
+	m.checkVersion(task)
+}
+
 func TestCandidateLeavesTheLinkToTheLastVersion(t *testing.T) {
 	t.Parallel()
 	const bytesPerSecond = 100_000

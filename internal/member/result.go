@@ -187,6 +187,17 @@ func (f *resultFetcher) downloadResult(ctx context.Context, run protocol.RunID, 
 	return f.downloadEarlierVersion(ctx, run, selected.Version)
 }
 
+// copyLastVersion gives earlier the exact last version of its finished run, from which a backward refinement may lead to version.
+func (f *resultFetcher) copyLastVersion(earlier *model.Model, version uint32) {
+	if view := f.store.view.Load(); view != nil && view.RunState == protocol.RunFinished && version < view.Version {
+		if last := f.findLocalVersion(earlier.Run, view.Version); last != nil {
+			defer last.releaseVectors()
+			copy(earlier.Values, last.weights.values)
+			earlier.Valid, earlier.Version = true, last.version
+		}
+	}
+}
+
 // downloadEarlierVersion leaves the local version unchanged.
 func (f *resultFetcher) downloadEarlierVersion(ctx context.Context, run protocol.RunID, version uint32) (adapter.Version, error) {
 	specification, _, err := f.cluster.GetSpecification(ctx, run)
@@ -197,6 +208,7 @@ func (f *resultFetcher) downloadEarlierVersion(ctx context.Context, run protocol
 	if err != nil {
 		return adapter.Version{}, err
 	}
+	f.copyLastVersion(earlier, version)
 	err = f.resumable.runDownload(run, version, func(source model.PreviewSource) error {
 		return earlier.SynchronizeVersion(ctx, source, version)
 	})

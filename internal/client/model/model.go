@@ -4,6 +4,7 @@ package model
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -65,21 +66,24 @@ func (m *Model) SynchronizeVersion(ctx context.Context, source Source, version u
 		}
 	}
 	var from *uint32
-	if m.Valid && m.Version < version {
+	if m.Valid {
 		from = &m.Version
 	}
 	plan, err := source.GetPlan(ctx, m.Run, version, from)
 	if err != nil {
 		return err
 	}
-	if plan.BaseVersion > version || (plan.Checkpoint.Digest.IsZero() && from == nil) {
+	if plan.BaseVersion > version || (plan.Checkpoint.Digest.IsZero() && (from == nil || *from > version)) {
 		return fmt.Errorf("download plan with base version %d does not lead to version %d", plan.BaseVersion, version)
 	}
-	if holdsPreview && plan.Refinement.Size > 0 {
-		if err := m.refinePreview(ctx, source, plan.Refinement); err != nil {
-			return fmt.Errorf("refine the preview of version %d: %w", version, err)
+	refinement := plan.BackwardRefinement
+	if holdsPreview {
+		refinement = plan.Refinement
+	}
+	if refinement.Size > 0 {
+		if err := m.applyRefinement(ctx, source, version, refinement); !errors.Is(err, errUnusableRefinement) {
+			return err
 		}
-		return nil
 	}
 	if !plan.Checkpoint.Digest.IsZero() {
 		if err := m.loadCheckpoint(ctx, source, plan); err != nil {

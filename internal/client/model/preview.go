@@ -2,6 +2,7 @@ package model
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -104,20 +105,25 @@ func (m *Model) ApplyStep(ctx context.Context, source Source, step Step, content
 	return nil
 }
 
-// refinePreview moves the values, which are the preview of m.Version, to that version.
-func (m *Model) refinePreview(ctx context.Context, source Source, refinement protocol.BlobReference) error {
-	manifest, _, err := source.GetManifest(ctx, m.Run, m.Version)
+// errUnusableRefinement means that a repetition would fail too, so the plan's checkpoint replaces the refinement.
+var errUnusableRefinement = errors.New("the refinement is gone, or does not lead to its version")
+
+// applyRefinement moves the values, which are the preview of version or a later version, to version.
+func (m *Model) applyRefinement(ctx context.Context, source Source, version uint32, refinement protocol.BlobReference) error {
+	manifest, _, err := source.GetManifest(ctx, m.Run, version)
 	if err != nil {
 		return err
 	}
-	content, err := source.OpenCheckpoint(ctx, m.Run, protocol.DownloadPlan{BaseVersion: m.Version, Checkpoint: refinement, IsCompressed: true})
-	if err != nil {
-		return err
+	content, err := source.OpenCheckpoint(ctx, m.Run, protocol.DownloadPlan{BaseVersion: version, Checkpoint: refinement, IsCompressed: true})
+	if protocol.GetCode(err) == protocol.CodeGone {
+		return errUnusableRefinement
+	} else if err != nil {
+		return fmt.Errorf("download the refinement of version %d: %w", version, err)
 	}
 	defer content.Close()
-	actual, err := weights.ApplyRefinement(m.Partitioning, m.Values, content)
-	if err != nil {
-		return err
+	m.Valid = false
+	if actual, err := weights.ApplyRefinement(m.Partitioning, m.Values, content); err != nil || m.setVersion(manifest, actual) != nil {
+		return errUnusableRefinement
 	}
-	return m.setVersion(manifest, actual)
+	return nil
 }

@@ -1,7 +1,6 @@
 package policy_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 // reportScores sends evaluation for each of members, and lets the leader select after each.
@@ -73,33 +71,35 @@ func TestVotersThatSkippedTheBestVersionNeitherNominateNorAcceptAnother(t *testi
 	e.requireResult(1, false)
 }
 
-func TestLastVersionNeedsTheExactNomineeIfItIsWorseThanItsPreview(t *testing.T) {
-	for lastLoss, isDecided := range map[float64]bool{1.9: true, 2: true, 2.001: false, 2.02: false} {
+func TestOnlyTheExactNomineeIsComparedWithTheLastVersion(t *testing.T) {
+	for _, test := range []struct {
+		nomineeLoss, lastLoss float64
+		expectedVersion       uint32
+	}{{2, 1.9, 2}, {2.015, 2.02, 2}, {1.9, 1.95, 1}} {
 		e := nominateFirstVersion(t)
 		e.publishVersion(false)
 		e.stopRun()
-		e.reportScores(protocol.Evaluation{Version: 2, Loss: lastLoss, IsPreview: true}, sevenMembers...)
-		e.reportScores(protocol.Evaluation{Version: 2, Loss: lastLoss}, 1, 2, 3, 5, 6, 7)
-		require.True(t, e.run.IsResultPending(), "only 3 of 7 have the exact last version and a score of the nominee")
-		e.reportScores(protocol.Evaluation{Version: 2, Loss: lastLoss}, 4)
-		if require.Equal(t, isDecided, e.run.HasResult()); !isDecided {
-			e.reportScores(protocol.Evaluation{Version: 1, Loss: 2.015}, 1, 2, 3, 4)
-		}
-		e.requireResult(2, false)
+		e.reportScores(protocol.Evaluation{Version: 2, Loss: test.lastLoss, IsPreview: true}, sevenMembers...)
+		e.reportScores(protocol.Evaluation{Version: 2, Loss: test.lastLoss}, sevenMembers...)
+		e.reportScores(protocol.Evaluation{Version: 1, Loss: test.nomineeLoss}, 1, 2, 3)
+		require.True(t, e.run.IsResultPending())
+		e.reportScores(protocol.Evaluation{Version: 1, Loss: test.nomineeLoss}, 4)
+		e.requireResult(test.expectedVersion, false)
 	}
 }
 
-func TestExactBestVersionBeatsALastVersionThatBeatsOnlyItsPreview(t *testing.T) {
-	e := nominateFirstVersion(t)
-	e.publishVersion(false)
-	e.stopRun()
-	e.reportScores(protocol.Evaluation{Version: 2, Loss: 1.95}, sevenMembers...)
-	e.reportScores(protocol.Evaluation{Version: 1, Loss: 1.9}, sevenMembers...)
-	var err error
-	if version := e.run.GetResult().Version; version != 1 {
-		err = fmt.Errorf("the result is version %d, expected 1", version)
+func TestConfirmedVersionBeatsANomineeWithABetterPreview(t *testing.T) {
+	for _, lastLoss := range []float64{2.1, 2.5} {
+		e := nominateFirstVersion(t)
+		e.reportScores(protocol.Evaluation{Version: 1, Loss: 2}, 1, 2, 3, 4)
+		e.publishVersion(false)
+		e.reportScores(protocol.Evaluation{Version: 2, Loss: 1.9, IsPreview: true}, sevenMembers...)
+		e.publishVersion(false)
+		e.stopRun()
+		e.reportScores(protocol.Evaluation{Version: 3, Loss: lastLoss}, sevenMembers...)
+		e.reportScores(protocol.Evaluation{Version: 2, Loss: 2.2}, 7, 6, 5, 4, 3, 2, 1)
+		e.requireResult(1, false)
 	}
-	knownbug.ExpectFailure(t, "A coarse preview can cost the best version its place", err)
 }
 
 func TestRefutationOutlastsAnExtensionAndADelayedNomination(t *testing.T) {

@@ -104,14 +104,14 @@ func (h *ruleHistory) planSelection() *round.RecordSelection {
 
 func (h *ruleHistory) applySelection(command *round.RecordSelection) {
 	nominee, wasClosed := h.weights[h.run.Evaluation.GetSelection().BestVersion], h.run.Evaluation.FinalVote.IsNominationClosed && !h.run.HasResult()
+	confirmed := h.weights[h.run.Evaluation.GetSelection().ConfirmedVersion]
 	h.state.ApplyCommand(&round.Command{RecordSelection: command})
 	result := h.run.GetResult()
 	if wasClosed && h.run.HasResult() && h.isAcceptable(nominee) {
-		limit := h.allWeights[nominee].change
-		if !h.isConfirmed(nominee) { // Some honest voters may have only its preview, which nominates a last version that is as good.
-			limit = max(limit, h.allWeights[nominee].previewChange)
-		}
-		require.LessOrEqual(h.t, h.allWeights[h.weights[result.Version]].change, limit, "seed %d", h.seed)
+		require.LessOrEqual(h.t, h.allWeights[h.weights[result.Version]].change, h.allWeights[nominee].change, "seed %d", h.seed)
+	}
+	if wasClosed && h.run.HasResult() && h.isAcceptable(confirmed) {
+		require.LessOrEqual(h.t, h.allWeights[h.weights[result.Version]].change, h.allWeights[confirmed].change, "seed %d", h.seed)
 	}
 	require.True(h.t, h.confirmed[h.weights[result.Version]], "seed %d: result %+v", h.seed, result)
 	_, err := h.run.PlanDownload(result.Version, nil)

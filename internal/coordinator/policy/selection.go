@@ -13,7 +13,7 @@ func PlanSelection(run *round.Run) *round.RecordSelection {
 	evaluation, reports, isFinished := &run.Evaluation, run.GetComparison(), run.Ending == protocol.RunFinished
 	command := &round.RecordSelection{Run: run.ID, Revision: evaluation.Revision, LastVersion: run.GetVersion(), ClosesNomination: IsNominationClosing(run)}
 	candidates := slices.DeleteFunc(reports.ListCandidates(), func(version uint32) bool {
-		// SelectResult nominates the last weights of a finished run, and only on their exact scores.
+		// Only exact scores compare the last weights of a finished run with the best version.
 		return !run.IsRetained(version) || (isFinished && (evaluation.FinalVote.IsNominationClosed || version >= reports.LastTrainedVersion))
 	})
 	if reports.Selection = reports.UpdateSelection(candidates); isFinished {

@@ -341,9 +341,10 @@ func (h *oracleHistory) applyRandomEvent() {
 	}
 }
 
-// completeVote lets voters report the last version and then every candidate, in a random interleaving.
+// completeVote lets voters report the last version and then every candidate, in a random interleaving. As a trainer does, a
+// voter stops at the first request without a candidate.
 func (h *oracleHistory) completeVote(voters []*oracleMember) {
-	hasReportedLast := map[uint32]bool{}
+	hasReportedLast, hasStopped := map[uint32]bool{}, map[uint32]bool{}
 	for iteration, isChanged := 0, true; isChanged; iteration++ {
 		h.requireCondition(iteration < 20, "the candidates do not end")
 		isChanged = false
@@ -352,7 +353,8 @@ func (h *oracleHistory) completeVote(voters []*oracleMember) {
 			if !hasReportedLast[member.id] {
 				h.reportScore(member, h.run.GetVersion(), false)
 			}
-			isChanged = h.reportCandidate(member) || !hasReportedLast[member.id] || isChanged
+			hasStopped[member.id] = hasStopped[member.id] || !h.reportCandidate(member)
+			isChanged = !hasStopped[member.id] || !hasReportedLast[member.id] || isChanged
 			hasReportedLast[member.id] = true
 			if other := h.members[h.random.IntN(len(h.members))]; other.isHostile && !slices.Contains(voters, other) {
 				h.reportScore(other, h.random.Uint32N(h.run.GetVersion()+1), h.drawBoolean(0.3))

@@ -56,6 +56,7 @@ type Command struct {
 	RecordTaskScores        *RecordTaskScores     `json:"record_task_scores,omitempty"`
 	ArchiveManifests        *ArchiveManifests     `json:"archive_manifests,omitempty"`
 	AddCompressedCheckpoint *CompressedCheckpoint `json:"add_compressed_checkpoint,omitempty"`
+	AddBackwardRefinement   *BackwardRefinement   `json:"add_backward_refinement,omitempty"`
 
 	RevokeCertificates *RevokeCertificates `json:"revoke_certificates,omitempty"`
 	AddKeyEpoch        *AddKeyEpoch        `json:"add_key_epoch,omitempty"`
@@ -114,6 +115,7 @@ func (c *Command) getOperation() operation {
 		{c.AddCheckpoint != nil, c.AddCheckpoint},
 		{c.AddKeyframe != nil, c.AddKeyframe},
 		{c.AddCompressedCheckpoint != nil, c.AddCompressedCheckpoint},
+		{c.AddBackwardRefinement != nil, c.AddBackwardRefinement},
 		{c.Screen != nil, c.Screen},
 		{c.LogRefusal != nil, c.LogRefusal},
 		{c.LogStateLoss != nil, c.LogStateLoss},

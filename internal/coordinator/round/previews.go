@@ -145,6 +145,38 @@ func (r *Run) IsCompressedCheckpointDue() bool {
 	return r.Ending == protocol.RunFinished && len(r.Retained.Previews) > 0 && r.Retained.CompressedEnd.Version < r.GetVersion()
 }
 
+// BackwardRefinement leads from the last version of a finished run to the best, with which the voters compare it.
+type BackwardRefinement struct {
+	Run     protocol.RunID         `json:"run,omitzero"`
+	From    uint32                 `json:"from"`
+	Version uint32                 `json:"version"`
+	Blob    protocol.BlobReference `json:"blob"`
+}
+
+func (c *BackwardRefinement) computeDecision(s *State, _ *Command) (decision, error) {
+	run, err := s.FindRun(c.Run)
+	if err != nil || !run.IsBackwardRefinementDue() || !run.IsBackwardDownload(c.Version, c.From) {
+		return decision{}, err
+	}
+	return newEffect(func(auditor) {
+		run.Retained.BackwardRefinement = BackwardRefinement{From: c.From, Version: c.Version, Blob: c.Blob}
+	}), nil
+}
+
+// IsBackwardDownload reports whether version is the best and from the last, in a run whose vote needs both.
+func (r *Run) IsBackwardDownload(version, from uint32) bool {
+	isOpen := r.Ending == protocol.RunFinished && !r.IsArchived && !r.HasResult() && len(r.Retained.Previews) > 0
+	return isOpen && from == r.GetVersion() && version == r.Evaluation.GetSelection().BestVersion &&
+		version > r.Evaluation.StartVersion && version < r.findLastTrainedVersion()
+}
+
+// IsBackwardRefinementDue reports whether the voters lack a refinement to the best version. The last version's blobs precede it.
+func (r *Run) IsBackwardRefinementDue() bool {
+	stored := r.Retained.BackwardRefinement
+	return r.IsBackwardDownload(r.Evaluation.GetSelection().BestVersion, r.GetVersion()) &&
+		!r.IsBackwardDownload(stored.Version, stored.From) && !r.IsCompressedCheckpointDue()
+}
+
 // PlanCompressedDownload is PlanDownload for a client that also reads compressed checkpoints.
 func (r *Run) PlanCompressedDownload(version uint32, from *uint32) (protocol.DownloadPlan, error) {
 	plan, err := r.PlanDownload(version, from)
@@ -159,12 +191,15 @@ func (r *Run) PlanCompressedDownload(version uint32, from *uint32) (protocol.Dow
 	if end := r.Retained.CompressedEnd; end.Version == version && end.Refinement.Size < plan.Checkpoint.Size+chainSize {
 		plan.Refinement = end.Refinement
 	}
+	if backward := r.Retained.BackwardRefinement; from != nil && backward.From == *from && backward.Version == version && backward.Blob.Size < plan.Checkpoint.Size+chainSize {
+		plan.BackwardRefinement = backward.Blob
+	}
 	return plan, err
 }
 
 // ListDownloads returns the retained previews, deltas and checkpoints, all of which any member may download.
 func (r *Run) ListDownloads() []protocol.BlobReference {
-	blobs := []protocol.BlobReference{r.Retained.CompressedStart, r.Retained.CompressedEnd.Blob, r.Retained.CompressedEnd.Refinement}
+	blobs := []protocol.BlobReference{r.Retained.CompressedStart, r.Retained.CompressedEnd.Blob, r.Retained.CompressedEnd.Refinement, r.Retained.BackwardRefinement.Blob}
 	for _, step := range r.Retained.Previews {
 		blobs = append(blobs, step.Blob)
 	}

@@ -20,8 +20,9 @@ type Retained struct {
 	// Previews is sorted by version, and empty if the newest version has no preview.
 	Previews []protocol.PreviewStep `json:"previews,omitempty"`
 	// CompressedStart holds version 0.
-	CompressedStart protocol.BlobReference `json:"compressed_start,omitzero"`
-	CompressedEnd   CompressedCheckpoint   `json:"compressed_end,omitzero"`
+	CompressedStart    protocol.BlobReference `json:"compressed_start,omitzero"`
+	CompressedEnd      CompressedCheckpoint   `json:"compressed_end,omitzero"`
+	BackwardRefinement BackwardRefinement     `json:"backward_refinement,omitzero"`
 }
 
 // NewRetained returns the blobs of a run at version 0.
@@ -88,6 +89,7 @@ func (r *Run) archiveRun() {
 	clear(r.Evaluation.SampleCounts)
 	clear(r.Retained.Payloads)
 	r.Retained.Previews, r.Retained.CompressedStart, r.Retained.CompressedEnd.Refinement = nil, protocol.BlobReference{}, protocol.BlobReference{}
+	r.Retained.BackwardRefinement = BackwardRefinement{}
 	clear(r.Participants)
 	clear(r.TaskRecords)
 	r.Screening = Screening{}

@@ -123,4 +123,6 @@ type DownloadPlan struct {
 	IsCompressed bool `json:"is_compressed,omitzero"`
 	// Refinement, from RouteDownload, replaces the whole plan for a client that holds the preview of the requested version.
 	Refinement BlobReference `json:"refinement,omitzero"`
+	// BackwardRefinement, from RouteDownload, replaces the whole plan for a client that holds the later version that it has named.
+	BackwardRefinement BlobReference `json:"backward_refinement,omitzero"`
 }

@@ -14,7 +14,12 @@ func WriteRefinement(p *codec.Partitioning, writer io.Writer, version []float32,
 	})
 }
 
-// ApplyRefinement moves values from a preview to its version, and returns their digest. After an error, their content is undefined.
+// WriteBackwardRefinement writes the refinement that leads to version from a later one.
+func WriteBackwardRefinement(p *codec.Partitioning, writer io.Writer, version, later []float32) error {
+	return codec.WriteRefinement(p, writer, version, func(start int, approximations []float32) { copy(approximations, later[start:]) })
+}
+
+// ApplyRefinement moves values from a preview or a later version to the refinement's version, and returns their digest. After an error, their content is undefined.
 func ApplyRefinement(p *codec.Partitioning, values []float32, refinement io.Reader) (digest.Digest, error) {
 	if err := codec.ApplyRefinement(p, values, refinement); err != nil {
 		return digest.Digest{}, err

@@ -104,17 +104,17 @@ func (c Comparison) compareWithStart(report Report, version uint32, findScore sc
 	return voteAccept
 }
 
-// compareWithBest accepts version if it is no worse than the start, and within getTolerance of a best version that is no worse either.
-func (c Comparison) compareWithBest(report Report, version uint32, findScore scoreFinder, getTolerance func(Report, Score) float64) vote {
+// compareWithReference accepts version if it is no worse than the start, and within getTolerance of a reference that is no worse either.
+func (c Comparison) compareWithReference(report Report, version, reference uint32, findScore scoreFinder, getTolerance func(Report, Score) float64) vote {
 	if result := c.compareWithStart(report, version, findScore); result != voteAccept {
 		return result
 	}
-	bestVote := c.compareWithStart(report, c.BestVersion, findScore)
-	if bestVote == voteMissing {
+	referenceVote := c.compareWithStart(report, reference, findScore)
+	if referenceVote == voteMissing {
 		return voteMissing
 	}
 	score, _ := findScore(report, version)
-	if best, _ := findScore(report, c.BestVersion); bestVote == voteAccept && c.isWorse(report, score, best, getTolerance(report, best)) {
+	if best, _ := findScore(report, reference); referenceVote == voteAccept && c.isWorse(report, score, best, getTolerance(report, best)) {
 		return voteReject
 	}
 	return voteAccept
@@ -176,18 +176,28 @@ func (c Comparison) HasStartScores() bool {
 	})
 }
 
+// verifyBestVersion also compares a nominee with the confirmed version that it would replace, which its preview may have beaten by chance.
+func (c Comparison) verifyBestVersion() (isConfirmed, isRefuted bool) {
+	if c.ConfirmedVersion <= c.StartVersion || c.BestVersion <= c.ConfirmedVersion {
+		return c.VerifyVersion(c.BestVersion)
+	}
+	outcome := c.countVotes(func(report Report) vote {
+		return c.compareWithReference(report, c.BestVersion, c.ConfirmedVersion, c.findExactScore, getZeroTolerance)
+	})
+	return outcome == voteAccept, outcome == voteReject || outcome == voteAbstain
+}
+
 // verifySelection applies the exact scores of the selected versions.
 func (c Comparison) verifySelection() Selection {
-	selection := c.Selection
 	if _, isRefuted := c.VerifyVersion(c.ConfirmedVersion); isRefuted {
-		selection.RefutedVersion, selection.ConfirmedVersion = max(c.RefutedVersion, c.ConfirmedVersion), c.StartVersion
+		c.RefutedVersion, c.ConfirmedVersion = max(c.RefutedVersion, c.ConfirmedVersion), c.StartVersion
 	}
-	if isConfirmed, isRefuted := c.VerifyVersion(c.BestVersion); isRefuted {
-		selection.RefutedVersion, selection.BestVersion = max(selection.RefutedVersion, c.BestVersion), selection.ConfirmedVersion
+	if isConfirmed, isRefuted := c.verifyBestVersion(); isRefuted {
+		c.RefutedVersion, c.BestVersion = max(c.RefutedVersion, c.BestVersion), c.ConfirmedVersion
 	} else if isConfirmed {
-		selection.ConfirmedVersion = max(selection.ConfirmedVersion, c.BestVersion)
+		c.ConfirmedVersion = max(c.ConfirmedVersion, c.BestVersion)
 	}
-	return selection
+	return c.Selection
 }
 
 // ListCandidates returns the versions after the best of which most voters have a score, in ascending order.
@@ -212,7 +222,7 @@ func (c Comparison) UpdateSelection(candidates []uint32) Selection {
 	c.Selection = c.verifySelection()
 	for _, version := range candidates {
 		isSupporter := func(report Report) bool {
-			return c.compareWithBest(report, version, findAnyScore, getZeroTolerance) == voteAccept
+			return c.compareWithReference(report, version, c.BestVersion, findAnyScore, getZeroTolerance) == voteAccept
 		}
 		if version > max(c.BestVersion, c.ConfirmedVersion, c.RefutedVersion) && c.isMajority(isSupporter) {
 			c.BestVersion = version
@@ -222,34 +232,22 @@ func (c Comparison) UpdateSelection(candidates []uint32) Selection {
 	return c.Selection
 }
 
-// isLastVersionNominated applies the rule of UpdateSelection to the exact scores of the last version. Most voters then find
-// it no worse than the start, so it is confirmed too. A preview has no tolerance, because its error has no bound.
-func (c Comparison) isLastVersionNominated() bool {
-	findNominatingScore := func(report Report, version uint32) (Score, bool) {
-		if version == c.BestVersion && version < c.LastTrainedVersion {
-			return findAnyScore(report, version)
-		}
-		return c.findExactScore(report, version)
-	}
-	return c.isMajority(func(report Report) bool {
-		return c.compareWithBest(report, c.LastVersion, findNominatingScore, getZeroTolerance) == voteAccept
-	})
-}
-
-// SelectResult follows UpdateSelection. The result is the last version if most voters nominate or accept it, and the best version if at
+// SelectResult follows UpdateSelection. The result is the last version if most voters accept it, and the best version if at
 // least half do not and most confirm the best. It becomes the ConfirmedVersion of selection.
 func (c Comparison) SelectResult() (selection Selection, isDecided bool) {
 	countLastVotes := func(getTolerance func(Report, Score) float64) vote {
 		return c.countVotes(func(report Report) vote {
-			return c.compareWithBest(report, c.LastVersion, c.findExactScore, getTolerance)
+			result := c.compareWithReference(report, c.LastVersion, c.BestVersion, c.findExactScore, getTolerance)
+			if result != voteAccept {
+				return result
+			}
+			return c.compareWithReference(report, c.LastVersion, c.ConfirmedVersion, c.findExactScore, getTolerance)
 		})
 	}
-	isBestConfirmed, _ := c.VerifyVersion(c.BestVersion)
+	isBestConfirmed, _ := c.verifyBestVersion()
 	selection = c.Selection
 	switch outcome := countLastVotes(getResultTolerance); {
 	case c.LastTrainedVersion <= c.StartVersion: // Nothing was trained, so every version is the start.
-	case c.isLastVersionNominated():
-		selection.BestVersion, selection.ConfirmedVersion = c.LastVersion, c.LastVersion
 	case outcome == voteAccept:
 		if selection.ConfirmedVersion = c.LastVersion; !isBestConfirmed || countLastVotes(getZeroTolerance) == voteAccept {
 			selection.BestVersion = c.LastVersion
@@ -287,11 +285,7 @@ func (c Comparison) FindFinalCandidate(member uint32) (version uint32, isMissing
 		return 0, false
 	}
 	// The run can be extended and finish again during one evaluation, so the last version may be missing too.
-	versions := []uint32{c.StartVersion, c.BestVersion, c.LastVersion}
-	if c.compareWithStart(own, c.BestVersion, c.findExactScore) == voteReject { // It replaces a refuted best version.
-		versions = append(versions, c.ConfirmedVersion)
-	}
-	for _, version := range versions {
+	for _, version := range []uint32{c.StartVersion, c.BestVersion, c.LastVersion, c.ConfirmedVersion} {
 		if _, isFound := c.findExactScore(own, version); !isFound {
 			return version, true
 		}
