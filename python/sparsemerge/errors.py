@@ -1,5 +1,12 @@
 """The package's exception types. Their exit codes equal those of the `sparsemerge` binary."""
 
+import contextlib
+import errno
+from collections.abc import Iterator
+
+# The error of a write has no path.
+FULL_DISK_ADVICE = "free space on the disk of the member directory, of the output or of TMPDIR, and start again"
+
 
 class SparsemergeError(Exception):
     """A failure that the user can correct. The message names the cause and the next step."""
@@ -32,6 +39,8 @@ class RunReplacedBeforeTrainingError(RunReplacedError):
 class UndecidedResultError(SparsemergeError):
     """The run has finished, but too few members have voted, so the model holds no accepted version."""
 
+    exit_code = 5
+
 
 class RunDeclinedError(SparsemergeError):
     """The member's policy refuses the run. The message names the lines of member.toml that would accept it."""
@@ -47,3 +56,14 @@ class BudgetExhaustedError(SparsemergeError):
 
 class NoDataError(SparsemergeError):
     """The member's data has nothing to train on."""
+
+
+@contextlib.contextmanager
+def convert_full_disk_error() -> Iterator[None]:
+    """Raises SparsemergeError in place of the OSError of a full disk or an exhausted quota."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno in (errno.ENOSPC, errno.EDQUOT):
+            raise SparsemergeError(f"{error}; {FULL_DISK_ADVICE}") from error
+        raise

@@ -18,7 +18,7 @@ from transformers import (
 )
 from transformers.trainer_utils import SaveStrategy
 
-from sparsemerge.errors import SparsemergeError, UndecidedResultError
+from sparsemerge.errors import SparsemergeError, UndecidedResultError, convert_full_disk_error
 from sparsemerge.member import Member, Round
 from sparsemerge.training.data_position import RepeatingLoader
 from sparsemerge.training.models import keep_quantized_layers_differentiable
@@ -62,6 +62,7 @@ class _RoundCallback(TrainerCallback):
             control.should_training_stop = True
 
 
+@convert_full_disk_error()
 def train(trainer: Trainer, *, member_directory: str | Path, objective: str = "text", experiment: str = "") -> int:
     """Trains in every round of the current run, leaves the run's result in `trainer.model`, and returns its version.
 

@@ -16,7 +16,14 @@ from sparsemerge.agent import tensor_files
 from sparsemerge.agent.client import ObsoleteTaskError, Run, Task
 from sparsemerge.agent.connection import AgentConnection
 from sparsemerge.agent.progress import format_counters
-from sparsemerge.errors import NoDataError, RunReplacedBeforeTrainingError, RunReplacedError, SparsemergeError
+from sparsemerge.errors import (
+    NoDataError,
+    RunReplacedBeforeTrainingError,
+    RunReplacedError,
+    SparsemergeError,
+    UndecidedResultError,
+    convert_full_disk_error,
+)
 from sparsemerge.privacy.requirement import check_training_without_privacy
 from sparsemerge.privacy.withdrawal import request_discard
 from sparsemerge.run_directory import get_run_directory
@@ -81,7 +88,8 @@ class Member:
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
         self._model_changes.close()
         cause = "no_data" if isinstance(error, NoDataError) else "failure"
-        self._agent.close(cause if isinstance(error, Exception) else "")
+        is_failure = isinstance(error, Exception) and not isinstance(error, UndecidedResultError)
+        self._agent.close(cause if is_failure else "")
 
     def close(self) -> None:
         """Leaves the model an ordinary PEFT model, and stops the agent if this object started it."""
@@ -137,6 +145,7 @@ class Member:
         run: Run | None = None,
         monitor: ContractMonitor | None = None,
         rewinds_data: bool = False,
+        last_if_undecided: bool = False,
     ) -> Generator[Round, None, None]:
         """Yields each round with its start point in `model`, and submits the change when the loop body ends.
 
@@ -155,9 +164,10 @@ class Member:
             monitor: Detects withdrawn contracts. Only the main process needs it.
             rewinds_data: Whether a restarted loop repeats its data since the last round with a `sequence`. Rounds that
                 need no update then leave their change to the next submission, which saves the agent's disk writes.
+            last_if_undecided: Leaves the last version in `model` if the result is undecided, which saves a download.
         """
         self._model_changes.close()
-        with contextlib.ExitStack() as self._model_changes:
+        with convert_full_disk_error(), contextlib.ExitStack() as self._model_changes:
             if privacy:
                 self._model_changes.enter_context(self._agent.reserve_budget())
                 privacy.store_budget(self.directory)
@@ -206,7 +216,7 @@ class Member:
             )
             rounds.coordinate_map = self.coordinate_map
             self.losses, self.result_version = evaluator.losses, None
-            yield from self._iterate_until_result(rounds, layout, last_if_undecided=not evaluator.has_sample)
+            yield from self._iterate_until_result(rounds, layout, last_if_undecided or not evaluator.has_sample)
             export_tensor = (self.coordinate_map or CoordinateMap({})).export_tensor
             self.final_tensors = {
                 name: export_tensor(name, tensor).to("cpu", copy=True)

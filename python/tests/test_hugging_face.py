@@ -1,5 +1,6 @@
 """`sparsemerge.train` against a real agent and a real cluster."""
 
+import errno
 from unittest import mock
 
 import pytest
@@ -76,6 +77,17 @@ def test_trainer_steps_through_pipelined_rounds(consortium, base_directory, tmp_
     assert consortium.run_command("member", "status", "--directory", member_directory)["saved_count"] == 4
     assert compute_loss(model) < initial_loss
     check_equal_logits(model, load_export(consortium, base_directory))
+
+
+@pytest.mark.parametrize("function", ["rounds.write_tensors", "run_record.RunRecord.write_file"])
+def test_full_disk_raises_the_error_of_the_package(consortium, base_directory, tmp_path, monkeypatch, function):
+    model = create_model(base_directory)
+    member_directory = start_run(consortium, model, base_directory, rounds=3)
+    full_disk_error = OSError(errno.ENOSPC, "No space left on device")
+    monkeypatch.setattr(f"sparsemerge.training.{function}", mock.Mock(side_effect=full_disk_error))
+    trainer = Trainer(model, create_arguments(tmp_path), train_dataset=ROWS)
+    with pytest.raises(sparsemerge.SparsemergeError, match="No space left on device; free space"):
+        sparsemerge.train(trainer, member_directory=member_directory)
 
 
 def test_model_init_trains_and_logs_the_rate_in_use(consortium, base_directory, tmp_path):

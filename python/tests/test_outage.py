@@ -1,6 +1,8 @@
 """The submission of a delta while the cluster is unreachable, which the agent answers with 503 after a long poll."""
 
 import concurrent.futures
+import contextlib
+import signal
 import threading
 import types
 from unittest import mock
@@ -55,25 +57,33 @@ def test_interrupt_does_not_wait_for_the_submission(consortium, base_directory, 
     outage_end.set()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the generator gets GeneratorExit, as after a break")
-def test_interrupt_in_the_loop_body_does_not_wait_for_the_submission(consortium, base_directory, monkeypatch):
+@pytest.mark.parametrize("is_interrupted", [True, False])
+def test_leaving_the_loop_body_waits_for_the_submission_unless_interrupted(
+    consortium, base_directory, monkeypatch, request, is_interrupted
+):
     outage_end = threading.Event()
     wait_for_futures = mock.Mock(wraps=concurrent.futures.wait)
 
-    def interrupt_second_round(member):
-        for current_round in member.iterate_rounds(model):
-            if current_round.number == 2:
+    def leave_second_round(member):
+        for index, _ in enumerate(member.iterate_rounds(model)):
+            if index == 1:
                 monkeypatch.setattr(concurrent.futures, "wait", wait_for_futures)
-                raise KeyboardInterrupt
+                if is_interrupted:
+                    signal.raise_signal(signal.SIGINT)
+                break
 
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job ignores it.
+    request.addfinalizer(lambda: signal.signal(signal.SIGINT, previous_handler))
     monkeypatch.setattr(AgentClient, "submit_delta", lambda *arguments, **fields: outage_end.wait(TIMEOUT_SECONDS))
     monkeypatch.setattr(pipeline, "CLOSE_TIMEOUT_SECONDS", 0)
     model = create_model(base_directory)
     directory = start_run(consortium, model, base_directory, calibrate=False, rounds=3, local_steps=0)
-    with pytest.raises(KeyboardInterrupt), sparsemerge.Member(directory) as member:
-        interrupt_second_round(member)
+    expectation = pytest.raises(KeyboardInterrupt) if is_interrupted else contextlib.nullcontext()
+    with expectation, sparsemerge.Member(directory) as member:
+        leave_second_round(member)
     outage_end.set()
-    wait_for_futures.assert_not_called()
+    assert wait_for_futures.called != is_interrupted
+    assert signal.getsignal(signal.SIGINT) is signal.default_int_handler
 
 
 def test_simulated_member_repeats_an_unconfirmed_delta(consortium, tmp_path):

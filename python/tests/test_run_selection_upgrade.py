@@ -13,7 +13,7 @@ from sparsemerge.commands import run_selection
 @pytest.mark.parametrize("resumes", [False, True])
 def test_resume_stays_with_the_earlier_run(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, resumes: bool) -> None:
     monkeypatch.setattr(run_selection, "run_in_background", Mock())
-    monkeypatch.setattr(run_selection, "deliver_result", Mock(return_value=True))
+    monkeypatch.setattr(run_selection, "deliver_result", Mock(return_value={"version": 1}))
     (tmp_path / "adapter").mkdir()
     for directory in (tmp_path, tmp_path / "adapter"):
         (directory / "training.json").write_text(json.dumps({"run_id": "first", "format_version": 1}))

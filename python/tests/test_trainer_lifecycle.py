@@ -110,8 +110,8 @@ def test_restart_keeps_the_adapter_if_the_replaced_run_is_undecided(consortium, 
     consortium.run_command("run", "stop")
     consortium.create_run(adapter_directory, rounds=2)
 
-    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 0
-    assert "undecided" in consortium.read_log("firm")
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 5
+    assert "ask for an export" in consortium.read_log("firm")
     assert consortium.get_run()["version"] == 0
     check_result(directory / "adapter", export_directory)
 
@@ -124,8 +124,9 @@ def test_undecided_result_replaces_no_adapter(consortium, adapter_directory, con
     consortium.run_command("run", "continue", "--rounds=2")
     drop_reports = "def interrupt(*arguments): pass"
     target = ("agent.client", "AgentClient.report_evaluation")
-    assert start_patched_trainer(consortium, contracts_directory, *target, drop_reports).wait(TIMEOUT_SECONDS) == 0
-    assert "undecided" in consortium.read_log("firm")
+    assert start_patched_trainer(consortium, contracts_directory, *target, drop_reports).wait(TIMEOUT_SECONDS) == 5
+    assert "its result is undecided; start this trainer again" in consortium.read_log("firm")
+    assert "downloading the run's result" not in consortium.read_log("firm")
     check_result(directory / "adapter", export_directory)
 
     assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 0

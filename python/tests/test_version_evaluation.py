@@ -12,20 +12,21 @@ ROUND_SECONDS, EVALUATION_SECONDS, VERSION_COUNT = 5, 1.5, 400
 
 @pytest.fixture
 def list_evaluated_versions(base_directory, monkeypatch):
-    def run_evaluator(has_large_roster, regression_version=VERSION_COUNT):
+    def run_evaluator(has_large_roster, regression_version=VERSION_COUNT, first_version=0):
         def compute_loss():
             clock.monotonic.return_value += EVALUATION_SECONDS
             return 4 - version / 1000 + 0.6 * (version >= regression_version)
 
-        clock.monotonic.return_value = 0
+        clock.monotonic.return_value = ROUND_SECONDS * first_version
+        task = Task("", "train", "", first_version, "", "", 1, 1, "", "", 1, 0, 1)
         evaluator = VersionEvaluator(mock.Mock(), task, model, [], compute_loss, rehearsal, is_private=False)
-        for version in range(VERSION_COUNT):
+        for version in range(first_version, VERSION_COUNT):
             clock.monotonic.return_value = ROUND_SECONDS * version
             if evaluator.is_due(version, has_large_roster):
                 evaluator.evaluate_version(version)
         return list(evaluator.losses)
 
-    model, task = create_model(base_directory), Task("", "train", "", 0, "", "", 1, 1, "", "", 1, 0, 1)
+    model = create_model(base_directory)
     rehearsal = mock.Mock(**{"measure_damage.return_value": 0, "measure_loop_damage.return_value": 0})
     monkeypatch.setattr(version_evaluation, "time", clock := mock.Mock())
     return run_evaluator
@@ -44,3 +45,9 @@ def test_a_large_roster_reports_the_scores_for_a_pause_no_later(list_evaluated_v
         )
         assert actual[PAUSE_SCORE_COUNT - 1] <= expected[PAUSE_SCORE_COUNT - 1]
         assert actual[-3:] == expected[-3:]
+
+
+def test_a_large_roster_that_restarts_after_a_regression_reports_no_later(list_evaluated_versions):
+    expected, actual = (list_evaluated_versions(is_large, 64, first_version=70) for is_large in (False, True))
+    assert actual[PAUSE_SCORE_COUNT - 1] <= expected[PAUSE_SCORE_COUNT - 1]
+    assert actual[-1] - actual[-2] == 32

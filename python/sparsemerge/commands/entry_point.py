@@ -1,7 +1,6 @@
 """Logging, signals and exit codes of every console script."""
 
 import argparse
-import errno
 import logging
 import os
 import signal
@@ -12,12 +11,10 @@ import transformers
 from tqdm.contrib.logging import logging_redirect_tqdm
 
 from sparsemerge.commands.stop_watchdog import record_handler_call, run_stop_watchdog
-from sparsemerge.errors import SparsemergeError
+from sparsemerge.errors import SparsemergeError, convert_full_disk_error
 
 EXIT_INTERRUPTED = 130
 INTERRUPT_INTERVAL_SECONDS = 0.02
-# The error of a write has no path.
-FULL_DISK_ADVICE = "free space on the disk of the member directory, of the output or of TMPDIR, and start again"
 
 
 def run_entry_point(function: Callable[[], None]) -> None:
@@ -35,11 +32,10 @@ def run_entry_point(function: Callable[[], None]) -> None:
     if signal.getsignal(signal.SIGINT) is signal.default_int_handler:  # A shell's background job ignores it.
         signal.signal(signal.SIGINT, _handle_stop_signal)
     try:
-        with run_stop_watchdog(EXIT_INTERRUPTED), logging_redirect_tqdm():
+        with run_stop_watchdog(EXIT_INTERRUPTED), logging_redirect_tqdm(), convert_full_disk_error():
             function()
     except (SparsemergeError, OSError) as error:
-        is_disk_full = isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
-        print(f"error: {error}" + (f"; {FULL_DISK_ADVICE}" if is_disk_full else ""), file=sys.stderr)
+        print(f"error: {error}", file=sys.stderr)
         sys.exit(getattr(error, "exit_code", SparsemergeError.exit_code))
     except RuntimeError as error:
         from torch import OutOfMemoryError  # A scan does not need PyTorch, whose import takes seconds.

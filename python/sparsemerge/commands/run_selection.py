@@ -12,7 +12,7 @@ from sparsemerge.agent.client import Run
 from sparsemerge.agent.connection import AgentConnection
 from sparsemerge.agent.prefetch import run_in_background
 from sparsemerge.durable import replace_file
-from sparsemerge.errors import RunDeclinedError, SparsemergeError
+from sparsemerge.errors import RunDeclinedError, SparsemergeError, UndecidedResultError
 from sparsemerge.training import run_record
 from sparsemerge.training.result_directory import ADAPTER_NAME, deliver_result
 from sparsemerge.training.run_record import RunRecord
@@ -65,20 +65,20 @@ class RunSelection:
             return False
         while not (state := self._connection.repeat_request(self._connection.client.observe_status)["run_state"]):
             time.sleep(POLICY_POLL_SECONDS)
-        if state != "none" or not deliver_result(self._connection, joined.trained_run_id):
+        if state != "none" or not (result := deliver_result(self._connection, joined.trained_run_id)):
             return False
         if joined.run_id != joined.trained_run_id or self._is_undecided:
             return False
-        self.record_result()
+        self.record_result(bool(result.get("is_undecided")))
         return not self._follows
 
     def join_run(self, run: Run) -> bool:
         """Returns whether to train in `run`, the current one, after delivering the result of the previous run."""
         self._store_first_run(run)
         joined, remedy = self._joined, f"to join run {run.run_id}, delete {self._path} or pass --follow"
-        has_result = joined.trained_run_id in ("", run.run_id) or deliver_result(
-            self._connection, joined.trained_run_id
-        )
+        is_replaced = joined.trained_run_id not in ("", run.run_id)
+        result = deliver_result(self._connection, joined.trained_run_id) if is_replaced else None
+        has_result = not is_replaced or result is not None
         is_adapter_lost = not (self._path.parent / ADAPTER_NAME).exists()
         if is_adapter_lost and joined.previous_run_id:
             deliver_result(self._connection, joined.previous_run_id)
@@ -86,8 +86,8 @@ class RunSelection:
             if joined.trained_run_id == joined.run_id:
                 if not (has_result or joined.is_finished):
                     raise SparsemergeError(f"the operator has replaced the run, which has no result; {remedy}")
-                self.record_result()
                 logger.info("the run has ended; a new start without --resume joins run %s", run.run_id)
+                self.record_result(bool(result and result.get("is_undecided")))
                 return False
             if joined.privacy not in (None, run.privacy):
                 raise SparsemergeError(f"the run was replaced by one whose privacy settings differ; {remedy}")
@@ -108,9 +108,15 @@ class RunSelection:
         """Precedes the first step in the joined run, after which no replacement is joined without `follows`."""
         self._write_file(trained_run_id=self._joined.run_id)
 
-    def record_result(self) -> None:
-        """Follows the delivery of the joined run's result."""
+    def record_result(self, is_undecided: bool) -> None:
+        """Follows the end of the joined run. Without `follows`, an undecided result raises UndecidedResultError."""
         self._write_file(trained_run_id=self._joined.run_id, is_finished=True)
+        if is_undecided and not self._follows:
+            raise UndecidedResultError(
+                f"run {self._joined.run_id} has delivered no adapter, because its result is undecided; "
+                "start this trainer again once most members have run theirs, or pass --follow to wait for them. "
+                "If the operator has replaced the run, ask for an export of one of its versions"
+            )
 
     def _wait_for_policy(self, run: Run) -> NoReturn:
         """With `follows`, waits until the policy accepts `run` or another run begins. The caller then starts again."""

@@ -36,7 +36,8 @@ def create_parser() -> argparse.ArgumentParser:
         prog="sparsemerge-train",
         description="Train on this member's contracts until the run finishes. It may be stopped and restarted freely.",
         epilog="On several GPUs: torchrun --standalone --nproc-per-node gpu --no-python sparsemerge-train FLAGS. "
-        "Exit codes: 0 run finished, 1 failure, 2 invalid command line, 4 member revoked, 130 interrupted.",
+        "Exit codes: 0 result delivered, 1 failure, 2 invalid command line, 4 member revoked, 5 result undecided, "
+        "130 interrupted.",
     )
     add_scan_arguments(parser)
     add_run_arguments(parser)
@@ -221,7 +222,7 @@ def _train_in_runs(arguments: argparse.Namespace, barrier: SendBarrier) -> None:
             except BudgetExhaustedError:  # The member expects this run's result even without a step.
                 processes.run_on_main(lambda: selections[0].record_training())
                 raise
-            processes.run_on_main(lambda: selections[0].record_result())
+            processes.run_on_main(lambda: selections[0].record_result(member.result_version is None))
 
     with processes.join_process_group():
         if processes.get_rank():

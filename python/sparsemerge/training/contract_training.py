@@ -112,6 +112,7 @@ def train_on_corpus(
             run=run,
             monitor=monitor,
             rewinds_data=True,
+            last_if_undecided=True,
         )
         try:
             for round_index, current_round in enumerate(rounds):

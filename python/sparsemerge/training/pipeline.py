@@ -14,6 +14,7 @@ from sparsemerge.agent.client import ObsoleteTaskError, Task
 from sparsemerge.agent.prefetch import Prefetcher, run_in_background
 from sparsemerge.agent.progress import format_counters, show_downloads
 from sparsemerge.errors import RunReplacedError, SparsemergeError
+from sparsemerge.training.interrupts import InterruptMonitor
 from sparsemerge.training.processes import get_rank, run_on_main, share_vectors
 from sparsemerge.training.shared_agent import SharedAgent
 
@@ -55,6 +56,7 @@ class Pipeline:
         self._submission_end: Future[None] | None = None
         self._next_task: Future[tuple[Task, float, bool]] = Future()
         self._is_closed = False
+        self.interrupts = InterruptMonitor()
 
     def __enter__(self) -> None:
         pass
@@ -65,7 +67,7 @@ class Pipeline:
             self._prefetcher.stop_fetching()
         # A long poll outlasts the context. It must not retain the model through the callback or a stored traceback.
         self._prefetcher, self._needs_version = None, lambda _: False
-        if self._submission_end and exception_type is not KeyboardInterrupt:
+        if self._submission_end and exception_type is not KeyboardInterrupt and not self.interrupts.is_interrupted:
             concurrent.futures.wait([self._submission_end], CLOSE_TIMEOUT_SECONDS)
         self._is_closed = True
 
@@ -81,6 +83,7 @@ class Pipeline:
         self.has_task, self._end_time = False, time.monotonic() + self.task.overlap_seconds
         if get_rank() == 0:
             self._submission = fields, prefetched_version
+            self.interrupts.is_interrupted = False  # The loop body has handled an earlier interrupt.
             self._start_submission(is_checked=False)
 
     def _start_submission(self, is_checked: bool) -> None:

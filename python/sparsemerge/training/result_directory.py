@@ -84,8 +84,8 @@ def _archive_adapter(directory: Path, record: RunRecord | None) -> None:
     sync_path(archive_directory)
 
 
-def deliver_result(connection: AgentConnection, run_id: str) -> bool:
-    """Makes `adapter` the result of a replaced run. Returns False, after a warning, if the cluster lacks the run."""
+def deliver_result(connection: AgentConnection, run_id: str) -> dict[str, Any] | None:
+    """Makes `adapter` the result of a replaced run, and returns its description, or None if the cluster lacks it."""
     run_directory = connection.client.run_directory
     held = RunRecord.read_file(run_directory / ADAPTER_NAME)
     held_version = held.version if held and held.run_id == run_id else None
@@ -93,10 +93,10 @@ def deliver_result(connection: AgentConnection, run_id: str) -> bool:
         result = connection.repeat_request(lambda: connection.client.get_adapter(run_id, held_version))
     except ObsoleteTaskError as error:
         logger.warning("the result of run %s is not delivered: %s", run_id, error)
-        return False
+        return None
     log_result(run_id, result)
     if result["adapter_path"]:
         record = RunRecord.resume_run(run_directory, run_id)
         record.version = result["version"]
         install_adapter(run_directory, record)
-    return True
+    return result

@@ -138,6 +138,7 @@ class RoundLoop:
             self._count_tokens(),
             self._autocast_monitor.watch_passes(),
             watch_running_statistics(self._model),
+            self._pipeline.interrupts.watch_signal(),
             self._pipeline,
         ):
             while self.task.state == "train":

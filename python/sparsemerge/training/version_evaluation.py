@@ -64,18 +64,21 @@ class VersionEvaluator:
         self.has_sample = bool(evaluate or self._public_tokens)
         self._base_losses: tuple[float, float] | None = None
         self._evaluation_seconds, self._lowest_loss = 0.0, math.inf
+        self._score_count = 0
         self._regression_count = 0  # The newest consecutive scores that can count towards a pause.
 
     def is_due(self, version: int, has_large_roster: bool = False) -> bool:
         """Returns whether to evaluate `version`, which has just arrived.
 
         Noise rejects few versions if many members vote, so they need half as many candidates for the best version.
-        After a regression they evaluate twice as often instead, so that a pause takes no longer.
+        After a regression they evaluate twice as often instead, so that a pause takes no longer. So does a trainer that
+        starts during the run, which cannot tell whether its first scores are regressions.
         """
         round_seconds = (time.monotonic() - self._first_time) / max(1, version - self._first_task.version)
         seconds = self._evaluation_seconds
         if has_large_roster and version >= min(EARLY_BUDGET_SECONDS) and self._regression_count < PAUSE_SCORE_COUNT:
-            seconds *= 0.5 if self._regression_count else 2
+            is_unknown = self._first_task.version > 0 and self._score_count < PAUSE_SCORE_COUNT
+            seconds *= 0.5 if self._regression_count or is_unknown else 2
         stride = choose_stride(version, seconds, round_seconds)
         return self.has_sample and version % stride == 0
 
@@ -101,7 +104,7 @@ class VersionEvaluator:
             loss, damage = (min(MAXIMUM_LOSS, item) if math.isfinite(item) else MAXIMUM_LOSS for item in (loss, damage))
             is_regression = damage > DAMAGE_LIMIT or loss > self._lowest_loss + PAUSE_TOLERANCE * base_loss
             self._regression_count = self._regression_count + 1 if is_regression else 0
-            self._lowest_loss = min(self._lowest_loss, loss)
+            self._lowest_loss, self._score_count = min(self._lowest_loss, loss), self._score_count + 1
             task = dataclasses.replace(self._first_task, version=version, is_preview=is_preview)
             # The cluster knows that every loss of a private run is of public text.
             self._agent.send_losses(task, loss, base_loss, is_final, self._is_private and not task.privacy, damage)
