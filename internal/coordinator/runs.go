@@ -80,6 +80,7 @@ func (o *operatorService) handleCreateRun(call *apiCall, request protocol.RunReq
 		Manifest: signed.Digest, Recipe: recipe.CreateState(values, shapes, specification.HasCoordinateMap()),
 		CoordinateMap: specification.CoordinateMap.Digest, CoordinateMapSize: specification.CoordinateMap.Size,
 	}
+	create.Recipe.EarlierRoundCount = specification.EarlierRoundCount
 	var compressedSize byteCounter
 	if o.node.GetStore().CheckFreeSpace(2*create.CheckpointSize) != nil { // Otherwise it fits, and is not worth encoding twice.
 		if err := cmp.Or(weights.WriteCompressedCheckpoint(&compressedSize, values), o.node.GetStore().CheckFreeSpace(int64(compressedSize))); err != nil {

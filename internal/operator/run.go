@@ -245,11 +245,24 @@ func (o *Operator) downloadStart(ctx context.Context, previous protocol.RunID, v
 		return adapter.Version{}, err
 	}
 	initial, err := source.downloadVersion(ctx, version)
-	initial.Specification.SetSourceRun(previous)
-	if err == nil && objective != "" {
-		err = initial.Specification.SetObjective(objective)
+	if err != nil {
+		return initial, err
 	}
-	return initial, err
+	run, err := o.FindRun(ctx, previous.String())
+	if err != nil {
+		return initial, err
+	}
+	specification := &initial.Specification
+	if specification.SetSourceRun(previous); !run.Settings.Privacy.IsRequired() { // A private round learns far less.
+		specification.EarlierRoundCount += min(version, uint32(run.TrainedRoundCount))
+	}
+	if objective == "" {
+		return initial, nil
+	}
+	if objective != source.subject.Objective {
+		specification.EarlierRoundCount = 0
+	}
+	return initial, specification.SetObjective(objective)
 }
 
 func stageBlob(content []byte) client.StagedBlob {

@@ -82,6 +82,27 @@ func TestRunContinuesFromTheBestVersion(t *testing.T) {
 	require.EqualValues(t, 1, c.trainRound(firms...).Version)
 }
 
+func TestContinuedRunsTakeSmallerStepsUntilTheObjectiveChanges(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	c.createRun("initial", "rounds=4")
+	trainTwoRounds := func() (firstGain float64) {
+		c.completeRound(firms, func(_ int, task *member.Task) { firstGain = task.Gain })
+		c.trainRound(firms...)
+		return firstGain
+	}
+	fullGain := trainTwoRounds()
+	for _, test := range []struct {
+		objective     string
+		expectedRatio float64
+	}{{"text", 0.753}, {"text", 0.616}, {"completion", 1}} {
+		c.runCommand("run", "continue", "--last", "--objective", test.objective)
+		require.InDelta(t, test.expectedRatio, trainTwoRounds()/fullGain, 0.001)
+	}
+}
+
 func TestLastVersionIsTheResultWithinATolerance(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {

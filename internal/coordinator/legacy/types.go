@@ -4,9 +4,9 @@ import (
 	"crypto/ed25519"
 	"time"
 
+	"sparsemerge/internal/coordinator/legacy/format6"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/recipe"
 )
 
 // actionInvalidateKey replaces a member's key by an expired invitation.
@@ -35,7 +35,7 @@ type KeyRecords map[string]KeyRecord
 // Recipe is what the recipe knows about a run besides its settings.
 type Recipe struct {
 	Revision int `json:"revision,omitzero"`
-	recipe.State
+	format6.RecipeState
 }
 
 // Suspension names a member that screening suspends.

@@ -43,6 +43,8 @@ type Specification struct {
 	CoordinateMapHead BlobReference `json:"coordinate_map_head,omitzero"`
 	// SourceRunDigest identifies the run of which version 0 is a version, but only to those who know that run's id.
 	SourceRunDigest digest.Digest `json:"source_run_digest,omitzero"`
+	// EarlierRoundCount counts the rounds that have trained version 0 for its objective, in the runs that this one continues.
+	EarlierRoundCount uint32 `json:"earlier_round_count,omitzero"`
 }
 
 // SetSourceRun sets SourceRunDigest to the SHA-256 of the text of run.

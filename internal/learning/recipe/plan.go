@@ -90,7 +90,9 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	plan.EntryLimit, plan.ByteLimit = computeUploadLimits(settings, input.ParameterCount, period)
 	setStepSizes(&plan, settings, state, input)
 	anneal := computeAnnealing(settings, input)
-	applyAnnealing(&plan, anneal, input)
+	annealResidual(&plan, anneal, input)
+	anneal *= computeContinuationFactor(settings, state, input)
+	applyAnnealing(&plan, anneal)
 	plan.DeltaBound = settings.DeltaBoundRatio * anneal * state.InitialRMS * math.Sqrt(float64(input.ParameterCount))
 
 	rootEntryCount := math.Sqrt(float64(plan.CountSelectedEntries(input.ParameterCount)))

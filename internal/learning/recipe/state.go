@@ -17,6 +17,8 @@ type State struct {
 	InitialRMS float64 `json:"initial_rms"`
 	// HasFullModules is true if the adapter trains a whole module beside its LoRA factors, such as a classification head.
 	HasFullModules bool `json:"has_full_modules,omitempty"`
+	// EarlierRoundCount is that of protocol.Specification.
+	EarlierRoundCount uint32 `json:"earlier_round_count,omitzero"`
 }
 
 // CreateState returns the state of a run from version 0 and the shapes of its tensors, by PEFT name.

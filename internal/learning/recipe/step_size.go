@@ -35,6 +35,10 @@ const (
 	fullModuleRateFactor = 0.2
 )
 
+// A continued run's steps follow this power of its share of all rounds. The minimum lets a long series of runs follow new
+// kinds of contracts. journal/bug-refresh-gains-nothing.md has the measurements.
+const continuationExponent, minimumContinuationFactor = 0.7, 0.1
+
 // journal/private-step-size.md has the measurements behind these values.
 const (
 	// The gain of a private run grows with the square root of the member count, so that the members' noise adds up to
@@ -82,14 +86,27 @@ func computeAnnealing(settings Settings, input RoundInput) float64 {
 	return min(1, max(1-input.Progress, 0.5/float64(input.TotalRoundCount))/settings.AnnealFraction)
 }
 
-// applyAnnealing scales the planned change, so that the members' own steps shrink too, or else their deltas. Unless the
-// operator keeps all gradient mass, the waiting residual shrinks alike, or the last versions would move by what it took
-// in many rounds earlier.
-func applyAnnealing(p *Plan, anneal float64, input RoundInput) {
+// computeContinuationFactor returns the factor of the step size of a run whose start is trained. Full steps would add noise
+// that only as many rounds as the earlier ones average away again. An explicit rate and a private run keep their steps.
+func computeContinuationFactor(settings Settings, state State, input RoundInput) float64 {
+	if settings.LearningRate != 0 || input.IsPrivate {
+		return 1
+	}
+	roundCount := float64(max(1, input.TotalRoundCount))
+	return max(minimumContinuationFactor, math.Pow(roundCount/(roundCount+float64(state.EarlierRoundCount)), continuationExponent))
+}
+
+// applyAnnealing scales the planned change, so that the members' own steps shrink too, or else their deltas.
+func applyAnnealing(p *Plan, anneal float64) {
 	if p.Anneal = anneal; p.RoundChange > 0 {
 		p.Anneal, p.ChangeAnneal, p.RoundChange, p.LearningRate = 1, anneal, anneal*p.RoundChange, anneal*p.LearningRate
 		p.LocalDivergence *= anneal * anneal // It is quadratic in the change, and sets the rate of some runs.
 	}
+}
+
+// annealResidual shrinks the waiting residual as the steps, unless the operator keeps all gradient mass. Otherwise the last
+// versions would move by what it took in many rounds earlier.
+func annealResidual(p *Plan, anneal float64, input RoundInput) {
 	if remainingCount := float64(max(1, input.TotalRoundCount-input.TrainedRoundCount)); anneal < 1 && p.Decay < 1 {
 		p.Decay *= remainingCount / (remainingCount + roundsPerSave)
 	}

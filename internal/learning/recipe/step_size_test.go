@@ -39,6 +39,24 @@ func TestTheChangeGrowsWithTheMembersAndFallsWithTheRounds(t *testing.T) {
 	require.Less(t, planChange(100, 1000), planChange(100, 100)/1.2)
 }
 
+func TestContinuedRunTakesSmallerStepsTheShorterItIs(t *testing.T) {
+	for _, state := range []State{calibrated, {InitialRMS: 0.01}} {
+		settings, input := protocol.GetDefaultLearningSettings(), createInput(100, 0.1)
+		computeStepRatio := func(earlierMultiple int) float64 {
+			continued := state
+			continued.EarlierRoundCount = uint32(earlierMultiple * input.TotalRoundCount)
+			first, plan := PlanRound(settings, state, input), PlanRound(settings, continued, input)
+			require.InDelta(t, first.Decay, plan.Decay, 0)
+			return EstimateInitialMagnitude(plan) / EstimateInitialMagnitude(first)
+		}
+		require.InDeltaSlice(t, []float64{1, 0.62, 0.32, 0.1}, []float64{computeStepRatio(0), computeStepRatio(1), computeStepRatio(4), computeStepRatio(1000)}, 0.01)
+		settings.LearningRate = 1e-3
+		require.InDelta(t, 1, computeStepRatio(4), 0)
+		settings.LearningRate, input.IsPrivate = 0, true
+		require.InDelta(t, 1, computeStepRatio(4), 0)
+	}
+}
+
 func TestAnnealingDiscardsResidualOnlyIfTheDecayIsBelow1(t *testing.T) {
 	settings, input := protocol.GetDefaultLearningSettings(), createInput(100, 0.1)
 	input.TrainedRoundCount, input.Progress = 54, 0.9

@@ -5,7 +5,6 @@ import (
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/recipe"
 )
 
 // CreateRun starts a run at version 0, and archives the one that it replaces.
@@ -16,7 +15,7 @@ type CreateRun struct {
 	CheckpointSize    int64                  `json:"checkpoint_size"`
 	Compressed        protocol.BlobReference `json:"compressed,omitzero"`
 	Manifest          digest.Digest          `json:"manifest"`
-	Recipe            recipe.State           `json:"recipe"`
+	Recipe            RecipeState            `json:"recipe"`
 	CoordinateMap     digest.Digest          `json:"coordinate_map,omitzero"`
 	CoordinateMapSize int64                  `json:"coordinate_map_size,omitzero"`
 }

@@ -5,7 +5,6 @@ import (
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/learning/recipe"
 )
 
 // Run is one fine-tune.
@@ -45,7 +44,7 @@ type Run struct {
 	Retained  Retained              `json:"retained"`
 
 	Participants map[uint32]Participant `json:"participants"`
-	Recipe       recipe.State           `json:"recipe"`
+	Recipe       RecipeState            `json:"recipe"`
 	Screening    Screening              `json:"screening"`
 	Evaluation   Evaluation             `json:"evaluation"`
 	TaskRecords  map[uint32]TaskRecord  `json:"task_records,omitempty"`
@@ -197,4 +196,11 @@ func (c *ControlRun) computeDecision(s *State, _ *Command) (decision, error) {
 			run.Ending, run.Round.Closed = protocol.RunStopping, true
 		}
 	}), nil
+}
+
+// RecipeState is what the recipe knows about a run besides its settings.
+type RecipeState struct {
+	IsCalibrated   bool    `json:"is_calibrated,omitzero"`
+	InitialRMS     float64 `json:"initial_rms"`
+	HasFullModules bool    `json:"has_full_modules,omitempty"`
 }
