@@ -5,7 +5,7 @@ from tiny_models import create_model
 
 from sparsemerge.agent.client import Task
 from sparsemerge.training import version_evaluation
-from sparsemerge.training.version_evaluation import PAUSE_SCORE_COUNT, VersionEvaluator
+from sparsemerge.training.version_evaluation import PAUSE_SCORE_COUNT, VersionEvaluator, choose_stride
 
 ROUND_SECONDS, EVALUATION_SECONDS, VERSION_COUNT = 5, 1.5, 400
 
@@ -51,3 +51,14 @@ def test_a_large_roster_that_restarts_after_a_regression_reports_no_later(list_e
     expected, actual = (list_evaluated_versions(is_large, 64, first_version=70) for is_large in (False, True))
     assert actual[PAUSE_SCORE_COUNT - 1] <= expected[PAUSE_SCORE_COUNT - 1]
     assert actual[-1] - actual[-2] == 32
+
+
+@pytest.mark.parametrize(
+    ("evaluation_seconds", "round_count", "expected"),
+    [(20, 36, [16, 32]), (5, 36, [4, 8, 16, 24, 32]), (20, 1000, list(range(64, 1000, 64))), (200, 36, [])],
+)
+def test_a_slow_member_evaluates_some_versions_of_a_short_run(evaluation_seconds, round_count, expected):
+    strides = {
+        version: choose_stride(version, evaluation_seconds, 16, round_count) for version in range(1, round_count)
+    }
+    assert [version for version, stride in strides.items() if version % stride == 0] == expected

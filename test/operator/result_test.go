@@ -88,19 +88,17 @@ func TestContinuedRunsTakeSmallerStepsUntilTheObjectiveChanges(t *testing.T) {
 	firms := c.inviteFirms(1)
 	c.writeAdapter("initial")
 	c.createRun("initial", "rounds=4")
-	trainTwoRounds := func() (firstGain float64) {
-		c.completeRound(firms, func(_ int, task *member.Task) { firstGain = task.Gain })
-		c.trainRound(firms...)
-		return firstGain
+	fullGain := c.waitForTask(firms[0], c.getRun()).Gain
+	c.trainRound(firms...)
+	c.trainRound(firms...)
+	for range 2 { // The second run trains nothing, and the third inherits the rounds of the first.
+		next := runJSON[protocol.RunStatus](c.shell, "run", "continue", "--last", "--objective", "text")
+		require.InDelta(t, 0.753, c.waitForTask(firms[0], next).Gain/fullGain, 0.001, "(4 / (2 + 4))^0.7")
 	}
-	fullGain := trainTwoRounds()
-	for _, test := range []struct {
-		objective     string
-		expectedRatio float64
-	}{{"text", 0.753}, {"text", 0.616}, {"completion", 1}} {
-		c.runCommand("run", "continue", "--last", "--objective", test.objective)
-		require.InDelta(t, test.expectedRatio, trainTwoRounds()/fullGain, 0.001)
-	}
+	next := runJSON[protocol.RunStatus](c.shell, "run", "continue", "--objective", "completion")
+	specification, _, err := c.cluster.Operator.Client.GetSpecification(t.Context(), next.ID)
+	require.NoError(t, err)
+	require.Zero(t, specification.EarlierRoundCount)
 }
 
 func TestLastVersionIsTheResultWithinATolerance(t *testing.T) {

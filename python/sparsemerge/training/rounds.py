@@ -177,7 +177,8 @@ class RoundLoop:
         self.final_version = version
 
     def _needs_version(self, version: int) -> bool:
-        return self.task.state != "train" or self._evaluator.is_due(version, self._controller.sizes.has_large_roster)
+        has_large_roster = self._controller.sizes.has_large_roster
+        return self.task.state != "train" or self._evaluator.is_due(version, has_large_roster, self.task.rounds)
 
     def _finish_step(self, bar: tqdm, current_round: Round) -> bool:
         """Returns whether the round takes another step."""

@@ -17,6 +17,8 @@ from sparsemerge.training.shared_agent import SharedAgent
 logger = logging.getLogger(__name__)
 
 MAXIMUM_TIME_SHARE = 0.02
+# A short run may spend this share on this many versions, one of which can replace a rejected last version.
+SHORT_RUN_TIME_SHARE, SHORT_RUN_VERSION_COUNT = 0.1, 3
 # The largest loss that the protocol admits. A version whose loss is not finite has diverged, and is reported with it.
 MAXIMUM_LOSS = 1e9
 # Evaluation may take this many seconds per version before each of these versions, because runs overshoot early.
@@ -26,10 +28,13 @@ EARLY_BUDGET_SECONDS = {8: 1.5, 64: 0.2}
 PAUSE_SCORE_COUNT, PAUSE_TOLERANCE = 3, 0.04
 
 
-def choose_stride(version: int, evaluation_seconds: float, round_seconds: float) -> int:
+def choose_stride(version: int, evaluation_seconds: float, round_seconds: float, round_count: int = 0) -> int:
     """Returns the interval of the evaluated versions. It is a power of two, so that members evaluate the same ones."""
     stride, minimum_seconds = 1, next((item for end, item in EARLY_BUDGET_SECONDS.items() if version < end), 0)
     while evaluation_seconds > stride * max(minimum_seconds, MAXIMUM_TIME_SHARE * round_seconds):
+        is_short_run = 0 < round_count < 2 * stride * SHORT_RUN_VERSION_COUNT
+        if is_short_run and evaluation_seconds <= stride * SHORT_RUN_TIME_SHARE * round_seconds:
+            break
         stride *= 2
     return stride
 
@@ -67,8 +72,8 @@ class VersionEvaluator:
         self._score_count = 0
         self._regression_count = 0  # The newest consecutive scores that can count towards a pause.
 
-    def is_due(self, version: int, has_large_roster: bool = False) -> bool:
-        """Returns whether to evaluate `version`, which has just arrived.
+    def is_due(self, version: int, has_large_roster: bool = False, round_count: int = 0) -> bool:
+        """Returns whether to evaluate `version`, which has just arrived, in a run of `round_count` rounds.
 
         Noise rejects few versions if many members vote, so they need half as many candidates for the best version.
         After a regression they evaluate twice as often instead, so that a pause takes no longer. So does a trainer that
@@ -79,7 +84,7 @@ class VersionEvaluator:
         if has_large_roster and version >= min(EARLY_BUDGET_SECONDS) and self._regression_count < PAUSE_SCORE_COUNT:
             is_unknown = self._first_task.version > 0 and self._score_count < PAUSE_SCORE_COUNT
             seconds *= 0.5 if self._regression_count or is_unknown else 2
-        stride = choose_stride(version, seconds, round_seconds)
+        stride = choose_stride(version, seconds, round_seconds, round_count)
         return self.has_sample and version % stride == 0
 
     def evaluate_version(self, version: int, is_final: bool = False, is_preview: bool = False) -> None:
