@@ -86,3 +86,11 @@ func TestEvaluationWaitContinuesOnAnotherReplica(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitForVotesIncludesTheDownloadsWithoutPreviews(t *testing.T) {
+	run := createFinishedRun(0)
+	run.ParameterCount = 40_000_000 // A checkpoint takes 256 s.
+	for elapsed, isOver := range map[time.Duration]bool{1300 * time.Second: false, 1400 * time.Second: true} {
+		require.Equal(t, isOver, advanceWait(&round.VoteWait{Elapsed: elapsed}, time.Second, run, createContacts(protocol.ReadinessPreparing)))
+	}
+}
