@@ -54,14 +54,25 @@ A member without a preview gets the compressed checkpoint. Periodic checkpoints 
 
 ## The nominee
 
-The last version is now nominated as any other is: by most voters' comparison with their score of the best version, which is usually that of its preview. It has no tolerance, and still needs exact scores against the start.
-A preview cannot reject it. Every voter is still asked for the best version, and the decision cancels that download, so a vote that needs exact scores loses no time.
+The measurements above had a shortcut: the exact last version won if most voters found it no worse than their score of the best version, which is usually that of its preview.
+The first form also gave that comparison the result's tolerance. Both [delivered a worse version](bug-preview-admits-worse-last-version.md), so the shortcut is deleted.
 
-**Cost.** If the best version's preview is worse than that version, a last version between the two wins. That holds for every nomination, but the exact vote had excluded it for the last version. Early nominees' previews err by up to 4 tolerances.
+Voters now get the exact best version as a refinement of the last, which they hold. The coder is the same, with the last version as the approximation. Each replica rebuilds the best version for it once.
 
-**Wrong guess.** The first version also gave that comparison the result's tolerance, and [delivered a worse version](bug-preview-admits-worse-last-version.md). The measurements above had that rule.
+| Option | Why not |
+| --- | --- |
+| The best version's checkpoint and deltas | 200 s with 16 trainers, and 258 s with 400 |
+| Subtract the deltas from the last version | 9.5 s for each version between them, and it is exact only where no sum was rounded |
+| Nominate the last version by its own preview | It needs no download. But annealing makes that preview almost exact, so this is the shortcut under another name |
 
-The logged losses of the 400 trainers give the nominee 320, and 295 voters that find version 336 no worse than its preview, where 201 suffice; with the tolerance they were 392. Downloading the nominee first and then the deltas would have taken 16 times 9.5 s more.
+One run of the 16 trainers, on five overloaded cores, had the exact last version after 64 s. The best version was three earlier, and took 50 s to download. 90% had their adapter after 134 s, where the shortcut had 75 to 88 s.
 
-**What remains.** Only 215 to 238 of those members evaluated an odd multiple of 32. If such a version is the last nominee, 85% of them must accept, or the others download it. Version 96 stayed the nominee until 192,
+| Versions between the best and the last, in that run of 43 | 1 | 3 | 8 | 16 | 32 |
+| --- | --- | --- | --- | --- | --- |
+| Bits per parameter | 2.0 | 6.2 | 8.6 | 9.1 | 10.0 |
+| Seconds, calculated | 16 | 50 | 69 | 73 | 80 |
+
+The 400 trainers' nominee was 16 versions before their last, and their sums have 2 bits more. They should need about 90 s more, 190 s in all, which misses the goal of 110 s. That was not measured.
+
+**What remains.** Only 215 to 238 of those members evaluated an odd multiple of 32, so a nomination after such a version needs 85% of them. Version 96 stayed the nominee until 192,
 and 19 members downloaded it beside their previews from round 160 on. The evaluation of the start costs nothing at the end: 399 members already had that score.

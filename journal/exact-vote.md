@@ -25,7 +25,7 @@ the start. `comparison.VerifyVersion` is that rule; the result, an active run's 
 
 **At the end,** a voter also downloads the best version, unless that has the last one's weights or most voters decide first. That is a checkpoint and up to 31 deltas, which
 equal another checkpoint: 256 to 512 s at 40M parameters and 5 Mbit/s, after the 240 s of the last version (calculated). Downloading the best version first, and the last
-from it by deltas, would save most of those 240 s. It was not built: the preview of the best version [now nominates the last](exact-result.md).
+from it by deltas, would save most of those 240 s. It was not built: the best version is [now a refinement of the last](exact-result.md#the-nominee).
 
 **During a run,** members that skipped the best version download it once it lags by more than 8 versions. The table has 21 simulated members with intervals of 1 to 8,
 over 200 versions and 20 seeds.
