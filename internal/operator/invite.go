@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"sparsemerge/internal/format/digest"
@@ -52,19 +53,30 @@ func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, option
 		return nil, err
 	}
 	for _, invitee := range invitees {
+		if _, err := o.repeatRestriction(ctx, invitee.Name, protocol.ActionSuspend); err != nil {
+			return nil, fmt.Errorf("repeat the suspension of %q; repeat the command with --reinvite: %w", invitee.Name, err)
+		}
+	}
+	for _, invitee := range invitees {
 		o.clearRestriction(invitee.Name, protocol.ActionRevoke)
 	}
 	return invitations, nil
 }
 
 // ListUnjoinedMembers returns the members that are invited and have no key, as all but the revoked ones are after a restore.
+// It revokes and omits those whose revocation only the cluster directory has.
 func (o *Operator) ListUnjoinedMembers(ctx context.Context) (invitees []Invitee, _ error) {
 	status, err := o.Client.GetStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for _, member := range status.Members {
-		if member.State == protocol.MemberInvited {
+		if member.State != protocol.MemberInvited {
+			continue
+		}
+		if isRevoked, err := o.repeatRestriction(ctx, member.Name, protocol.ActionRevoke); err != nil {
+			return nil, err
+		} else if !isRevoked {
 			invitees = append(invitees, Invitee{Name: member.Name, ContractCount: member.ContractCount})
 		}
 	}

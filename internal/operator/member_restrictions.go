@@ -63,18 +63,30 @@ func (o *Operator) repeatRestrictions(ctx context.Context) error {
 	}
 	for _, member := range status.Members {
 		for _, action := range []protocol.MemberAction{protocol.ActionSuspend, protocol.ActionRevoke} { // A revoked member cannot be suspended.
-			record, err := durable.ReadIndexFile[restrictionRecord](o.getRestrictionPath(member.Name, action), "sparsemerge member "+string(action), restrictionFormatVersion)
-			if errors.Is(err, fs.ErrNotExist) || member.State == protocol.MemberRevoked {
+			if member.State == protocol.MemberRevoked {
 				continue
 			}
-			if err != nil {
+			if _, err := o.repeatRestriction(ctx, member.Name, action); err != nil {
 				return err
 			}
-			if err := o.Client.ChangeMember(ctx, record.MemberChange); err != nil {
-				return err
-			}
-			slog.Info("repeated a restriction of the cluster directory", "member", member.Name, "action", action)
 		}
 	}
 	return nil
+}
+
+// repeatRestriction applies action to a member if the cluster directory has its record. A restore can be interrupted before
+// repeatRestrictions, or lack the member. It leaves no key valid, so each invitation calls this before the member gets access.
+func (o *Operator) repeatRestriction(ctx context.Context, name string, action protocol.MemberAction) (isStored bool, _ error) {
+	record, err := durable.ReadIndexFile[restrictionRecord](o.getRestrictionPath(name, action), "sparsemerge member "+string(action), restrictionFormatVersion)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	if err := o.Client.ChangeMember(ctx, record.MemberChange); err != nil {
+		return false, err
+	}
+	slog.Info("repeated a restriction of the cluster directory", "member", name, "action", action)
+	return true, nil
 }

@@ -246,6 +246,29 @@ def test_epsilon_is_stored_before_pytorch_is_imported(consortium, adapter_direct
     assert 2.99 < consortium.run_command("member", "status", "--directory=firm")["privacy"]["spent_epsilon"] <= 3
 
 
+def test_waiting_trainer_does_not_raise_a_budget_that_was_lowered_since(
+    consortium, adapter_directory, contracts_directory
+):
+    directory = consortium.enroll_member("firm")
+    trainer = consortium.start_trainer("firm", contracts_directory, "--epsilon=8")
+    wait_until(lambda: Ledger.read_file(directory))
+    store_own_budget(directory, Budget(2))
+    consortium.create_run(adapter_directory, rounds=1)
+    assert trainer.wait(TIMEOUT_SECONDS) == 0
+    privacy = consortium.run_command("member", "status", "--directory=firm")["privacy"]
+    assert 0 < privacy["spent_epsilon"] <= privacy["epsilon"] == 2
+
+
+def test_private_training_states_its_budget_only_once(tmp_path):
+    optimizer = torch.optim.AdamW([torch.nn.Parameter(torch.zeros(1))])
+    privacy = sparsemerge.PrivateTraining(optimizer, [[0]], torch.tensor, epsilon=8)
+    privacy.store_budget(tmp_path)
+    assert Ledger.read_file(tmp_path).budget == Budget(8)
+    store_own_budget(tmp_path, Budget(2))
+    privacy.store_budget(tmp_path)
+    assert Ledger.read_file(tmp_path).budget == Budget(2)
+
+
 def test_private_pilot_does_not_limit_later_runs(consortium, adapter_directory, base_directory, train_privately):
     directory = consortium.enroll_member("firm")
     consortium.append_policy("firm", "[policy]", "maximum_epsilon = inf")

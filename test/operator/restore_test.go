@@ -117,6 +117,34 @@ func TestMembersJoinAgainWithOneCommandAfterARestore(t *testing.T) {
 	}
 }
 
+func TestInvitationsRepeatTheRestrictionsThatARestoreHasMissed(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	for _, name := range []string{"active", "revoked", "suspended"} {
+		c.enrolMember(name, name, "--contracts", "200")
+	}
+	c.runCommand("cluster", "backup", "backup")
+	c.enrolMember("later", "later", "--contracts", "200")
+	c.runCommand("member", "revoke", "revoked")
+	c.runCommand("member", "suspend", "suspended")
+	c.runCommand("member", "suspend", "later")
+	c.eraseCoordinators()
+
+	// Without its records, the restore has the effect of one that is interrupted after its commit.
+	recordDirectory, movedDirectory := filepath.Join(c.cluster.Directory, "member-restrictions"), c.getPath("moved")
+	require.NoError(t, os.Rename(recordDirectory, movedDirectory))
+	c.runCommand("cluster", "restore", "backup")
+	require.NoError(t, os.Rename(movedDirectory, recordDirectory))
+
+	require.NotContains(t, c.runCommand("member", "invite", "--unjoined"), "revoked,")
+	c.runCommand("member", "invite", "later", "--contracts", "200")
+	members := c.getMembersByName()
+	require.Equal(t, protocol.MemberRevoked, members["revoked"].State)
+	for name, isSuspended := range map[string]bool{"active": false, "suspended": true, "later": true} {
+		require.Equal(t, isSuspended, strings.Contains(members[name].Note, "suspended once it joins"), name)
+	}
+}
+
 func TestSuspensionOutlastsRevocationAndReinvitation(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)

@@ -100,6 +100,15 @@ func TestLoweringTheMinimumIsNotAdvisedOnceEveryMemberHasWithdrawn(t *testing.T)
 	}), "every active member has withdrawn")
 }
 
+func TestStoppingIsNotAdvisedWhileMembersOnlyDecline(t *testing.T) {
+	message := DescribeMissingMembers(protocol.Status{
+		Runs:    []protocol.RunStatus{{State: protocol.RunRunning, Settings: protocol.GetDefaultRunSettings()}},
+		Members: []protocol.MemberStatus{{State: protocol.MemberActive, Withdrawn: true, Declining: true}},
+	})
+	require.Contains(t, message, "run update")
+	require.NotContains(t, message, "run stop")
+}
+
 func TestARunThatWaitsBecauseOfDeclinersNamesThem(t *testing.T) {
 	status := protocol.Status{Runs: []protocol.RunStatus{{State: protocol.RunWaiting, Settings: protocol.GetDefaultRunSettings()}}}
 	for index := range 40 {

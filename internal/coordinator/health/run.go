@@ -145,6 +145,10 @@ func DescribeMissingMembers(status protocol.Status) string {
 	if awayCount > 0 {
 		return message + ". It continues once members that are away return"
 	}
+	if activeCount == 0 && decliningCount > 0 {
+		return "every active member declines the run or has withdrawn; change its settings with `sparsemerge run update`, " +
+			"or have the members accept them in their policy; `sparsemerge member list` has their reasons"
+	}
 	if activeCount == 0 && slices.ContainsFunc(status.Members, func(member protocol.MemberStatus) bool { return member.Withdrawn }) {
 		return "every active member has withdrawn; end the run with `sparsemerge run stop`, or invite other members; `sparsemerge member list` has their reasons"
 	}

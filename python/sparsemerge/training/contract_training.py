@@ -64,9 +64,9 @@ def train_on_corpus(
 ) -> None:
     """Trains until `run` finishes, and saves its result in the run's directory unless that is undecided.
 
-    A step takes `accumulation_steps` batches in each process. `batch_size` overrides the operator's. `epsilon` is the
-    member's own privacy budget. Corpus.list_privacy_units describes `are_distinct`. The main process has
-    the `monitor`, and calls `record_training` before the first step.
+    A step takes `accumulation_steps` batches in each process. `batch_size` overrides the operator's. `epsilon` is a
+    budget that the member has stored, and requires privacy; the ledger has the current one. Corpus.list_privacy_units
+    describes `are_distinct`. The main process has the `monitor`, and calls `record_training` before the first step.
     """
     config, settings = member.get_adapter_config(), member.get_trainer_settings()
     source_run_digest = json.loads(Path(member.get_run().specification_path).read_bytes()).get("source_run_digest")
@@ -96,7 +96,7 @@ def train_on_corpus(
         )
 
         examples_per_step = batch_size * accumulation_steps * count_processes()
-        privacy = PrivateCorpusTraining(trainer, encoder, corpus, objective, examples_per_step, epsilon, are_distinct)
+        privacy = PrivateCorpusTraining(trainer, encoder, corpus, objective, examples_per_step, None, are_distinct)
         next(examples)  # Raises if no record is usable, before steps of pure noise spend the budget.
     record = RunRecord.resume_run(member.run_directory, run.run_id)
     record.inherit_training(member.directory, source_run_digest)

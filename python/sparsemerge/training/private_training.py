@@ -58,6 +58,7 @@ class PrivateTraining:
         self._compute_loss = compute_loss
         self._steps_per_round = steps_per_round
         self._own_budget = None if epsilon is None else Budget(epsilon, delta)
+        self._budget_directories: set[Path] = set()
         self._plan: RoundPlan | None = None
         self._step_count = 0
 
@@ -83,9 +84,13 @@ class PrivateTraining:
     # Member.iterate_rounds calls the remaining methods.
 
     def store_budget(self, directory: Path) -> None:
-        """Stores `epsilon` before the first task, so that the agent discards what was trained without privacy."""
-        if budget := self._own_budget:
+        """Stores `epsilon` before the first task, so that the agent discards what was trained without privacy.
+
+        Only the first call for `directory` does, because the member may have stated another budget since.
+        """
+        if (budget := self._own_budget) and directory not in self._budget_directories:
             run_on_main(lambda: store_own_budget(directory, budget))
+            self._budget_directories.add(directory)
 
     def start_run(self, agent: SharedAgent, directory: Path, run: Run, sequence_length: int) -> RemovableHandle:
         """Opens the ledger. Until the result is removed, the optimizer refuses to step."""
