@@ -4,7 +4,6 @@ package httpserver
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -51,7 +50,7 @@ func serveListener(ctx context.Context, socket net.Listener, descriptorLimit int
 	}
 	ctx = context.WithValue(ctx, listenerKey{}, listener)
 	supervised := &supervisor{lifetime: ctx, handler: handler, identifyPeer: credentials.IdentifyPeer, memberQueue: listener.memberQueue}
-	server := newServer(ctx, credentials.GetServerTLS(), restrictAnonymousClients(closeExpiredClients(credentials.PublishRevocations(supervised))), logger)
+	server := newServer(ctx, credentials.GetServerTLS(), restrictAnonymousClients(closeInvalidClients(credentials, credentials.PublishRevocations(supervised))), logger)
 	server.TLSConfig.GetConfigForClient = admitHandshake
 	server.ConnContext = tcp.WithConnection
 	server.ConnState = func(accepted net.Conn, state http.ConnState) {
@@ -88,14 +87,12 @@ func isUntrustedAggregator(peer identity.Peer) bool {
 	return peer.Role == identity.RoleAggregator && peer.Replica == 0
 }
 
-// closeExpiredClients ends a connection whose client certificate has expired, so that the client's next handshake presents its renewed one.
-func closeExpiredClients(handler http.Handler) http.Handler {
+// closeInvalidClients ends a connection whose client certificate has expired or is revoked, so that the client's next handshake
+// presents its new one.
+func closeInvalidClients(credentials *identity.Credentials, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !identity.IsAnonymous(request.TLS) {
-			// A member's certificate only carries its Ed25519 key, and its validity does not matter.
-			if leaf := request.TLS.PeerCertificates[0]; leaf.PublicKeyAlgorithm != x509.Ed25519 && identity.GetWallTime().After(leaf.NotAfter) {
-				writer.Header().Set("Connection", "close")
-			}
+		if credentials.IdentifyPeer(request.TLS).Role == identity.RoleNone {
+			writer.Header().Set("Connection", "close")
 		}
 		handler.ServeHTTP(writer, request)
 	})

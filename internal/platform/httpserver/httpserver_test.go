@@ -13,6 +13,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/platform/identity"
 )
 
 // pipeListener accepts in-memory connections, whose deadlines follow the virtual clock of synctest.
@@ -64,15 +67,27 @@ func TestAHandlerOutlastsTheReadTimeout(t *testing.T) {
 	}
 }
 
-func TestConnectionEndsOnceItsClientCertificateHasExpired(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		state := &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{NotAfter: time.Now().Add(time.Second)}}}
-		handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			request.TLS = state
-			time.Sleep(600 * time.Millisecond)
-			closeExpiredClients(http.NotFoundHandler()).ServeHTTP(writer, request)
+func TestConnectionEndsOnceItsClientCertificateIsInvalid(t *testing.T) {
+	for name, invalidateCertificate := range map[string]func(*identity.Credentials){
+		"expired": func(*identity.Credentials) { time.Sleep(2 * time.Hour) },
+		"revoked": func(credentials *identity.Credentials) {
+			credentials.AddRevocations(protocol.Revocations{credentials.Name: time.Now().Add(time.Hour)})
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			credentials, _ := createCredentials(t)
+			certificate, err := credentials.GetClientTLS().GetClientCertificate(nil)
+			require.NoError(t, err)
+			requestCount := 0
+			handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				request.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate.Leaf}}
+				if requestCount++; requestCount == 2 {
+					invalidateCertificate(credentials)
+				}
+				closeInvalidClients(credentials, http.NotFoundHandler()).ServeHTTP(writer, request)
+			})
+			responses := sendRequest(t, handler, strings.Repeat("GET / HTTP/1.1\r\nHost: node\r\n\r\n", 3))
+			require.Equal(t, 2, strings.Count(responses, "404 Not Found"), name)
 		})
-		responses := sendRequest(t, handler, strings.Repeat("GET / HTTP/1.1\r\nHost: node\r\n\r\n", 3))
-		require.Equal(t, 2, strings.Count(responses, "404 Not Found"))
-	})
+	}
 }
