@@ -27,8 +27,9 @@ from sparsemerge.documents.change_finder import Findings
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.documents.passage_log import PassageLog, TrainingCorpus
 from sparsemerge.documents.selection import Selection
-from sparsemerge.errors import ContractWithdrawnError
-from sparsemerge.training import contract_training
+from sparsemerge.errors import ContractWithdrawnError, SparsemergeError
+from sparsemerge.run_directory import create_run_directory
+from sparsemerge.training import contract_training, private_corpus_training
 
 __all__ = ["enter_directory"]
 
@@ -364,3 +365,33 @@ def test_short_write_to_the_log_of_passages_does_not_block_later_checks():
     with pytest.raises(struct.error):
         log.take_new_keys()
     assert log.take_new_keys() == []
+
+
+@pytest.mark.parametrize("maximum_file_count", [0, 1000])
+def test_pattern_that_matches_only_the_data_of_another_run_withholds_its_copies(maximum_file_count, monkeypatch):
+    monkeypatch.setattr(corpus_monitor, "MAXIMUM_SMALL_FILE_COUNT", maximum_file_count)
+    for path in ("data/Loans/a.txt", "data/Share/copy.txt"):
+        write_text(path, SECRET)
+    Path("member/member.toml").touch()
+    scan_texts()
+    arguments = create_arguments(data=[Path("data/Share")], experiment="trial")
+    with corpus_monitor.monitor_corpus(
+        arguments, SendBarrier(create_run_directory(Path("member"), "trial")), None
+    ) as monitor:
+        EXCLUSIONS_PATH.write_text("Loans\n")
+        wait_for_withdrawal(monitor)
+        assert list_texts(monitor._corpus) == set(PATHS)
+        EXCLUSIONS_PATH.write_text("Loans\nLoanz\n")
+        with pytest.raises(SparsemergeError, match="'Loanz' matches nothing"):
+            monitor.check_contracts()
+
+
+def test_only_the_main_process_of_a_private_trainer_writes_the_corpus(monkeypatch):
+    monkeypatch.setattr(private_corpus_training, "run_on_main", lambda function: [1, 2])
+    write_records("data/a.jsonl", [{"contract": "K1", "text": "first"}])
+    with contextlib.closing(Corpus(Path("member/corpus.sqlite"))) as corpus:
+        corpus.scan_files(Path("data"))
+        write_records("data/a.jsonl", [{"contract": "K1", "text": "second"}])
+        corpus.scan_files(Path("data"), paths={bytes(Path("data/a.jsonl").absolute())})
+        corpus.execute("PRAGMA query_only = ON")
+        assert len(private_corpus_training._PrivacyUnits(corpus, "text", are_distinct=False)) == 2

@@ -4,10 +4,11 @@ import contextlib
 import dataclasses
 import functools
 import itertools
+import json
 import operator
 import os
 import sqlite3
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 
 import numpy
@@ -15,7 +16,7 @@ from numpy.typing import NDArray
 
 from sparsemerge.documents import corpus_units, storage
 from sparsemerge.documents.access_thread import call_in_access_thread
-from sparsemerge.documents.corpus_database import CorpusDatabase
+from sparsemerge.documents.corpus_database import LOCK_TIMEOUT_SECONDS, CorpusDatabase
 from sparsemerge.documents.corpus_scan import CorpusScan
 from sparsemerge.documents.evaluation_set import HELD_OUT_PERIOD
 from sparsemerge.documents.exclusion_store import get_text_revision
@@ -24,6 +25,7 @@ from sparsemerge.documents.listing import Roots, list_roots, resolve_data_direct
 from sparsemerge.documents.quarantine import load_approved_keys
 from sparsemerge.documents.selection import Selection, UnreadFile
 from sparsemerge.documents.signatures import list_signatures
+from sparsemerge.documents.stopped_runs import list_other_corpora
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.run_directory import find_member_directory
 
@@ -79,14 +81,17 @@ class Corpus(CorpusDatabase):
         if paths is None:
             storage.update_listings(list_roots(roots))
             self.data_directories = call_in_access_thread(lambda: resolve_data_directories(roots))
+            with self._translate_errors(), self:
+                self.replace_setting("roots", json.dumps([str(root.absolute()) for root in list_roots(roots)]))
         elif sum(map(storage.is_remote, paths)) > MAXIMUM_OBJECT_REQUEST_COUNT:
             storage.update_listings(list_roots(roots))
         else:
             call_in_access_thread(lambda: storage.update_objects(list(map(os.fsdecode, paths))))
         self.text_revision = get_text_revision(self.directory)
-        (selection := Selection(roots, lines, self.directory, paths=paths)).record_covered_files()
         if paths is None:
-            selection.check_patterns()
+            selection = self._record_patterns(roots, lines, Selection.record_covered_files)
+        else:
+            (selection := Selection(roots, lines, self.directory, paths=paths)).record_covered_files()
         with self._translate_errors():
             CorpusScan(self, selection).read_files(lambda path: file_keys is None or self._has_file(file_keys, path))
         return self.compute_summary()
@@ -97,14 +102,25 @@ class Corpus(CorpusDatabase):
         Returns the `paths` with which scan_files applies them, or None if a link needs a complete scan.
         """
         storage.update_listings(list_roots(roots))
-        (selection := Selection(roots, lines, self.directory)).record_new_patterns()
-        selection.check_patterns()
+        selection = self._record_patterns(roots, lines, Selection.record_new_patterns)
         if selection.has_covered_links:
             return None
         directories = set(map(bytes, selection.covered_directories))
         files = itertools.filterfalse(self._is_excluded_file, map(bytes, selection.covered_files))
         paths = directories.union(files, map(bytes, selection.incomplete_files))
         return paths.union(*map(self.list_paths_below, directories))
+
+    def _record_patterns(self, roots: Roots, lines: Sequence[str], record: Callable[[Selection], None]) -> Selection:
+        """Calls `record`. Raises SparsemergeError if a pattern matches in the data of none of the member's runs."""
+        record(selection := Selection(roots, lines, self.directory))
+        for path in list_other_corpora(self.directory, self.path):
+            if all(exclusion.roots for exclusion in selection.exclusions):
+                break
+            if other_roots := _list_stored_roots(path):
+                Selection(other_roots, lines, self.directory).record_new_patterns()
+            record(selection := Selection(roots, lines, self.directory))
+        selection.check_patterns()
+        return selection
 
     def update_units(self) -> None:
         """Groups the drafts, which a scan with `paths` omits. Precedes a query with `is_private`."""
@@ -284,6 +300,18 @@ class Corpus(CorpusDatabase):
     def _has_file(self, file_keys: FileKeys, path: bytes) -> bool:
         key = self._compute_file_key(path)
         return bool(file_keys.searchsorted(key, "right") > file_keys.searchsorted(key))
+
+
+def _list_stored_roots(database_path: Path) -> list[Path]:
+    """Returns those of the last complete scan of another run, or none if they are unknown or cannot be listed."""
+    with (
+        contextlib.suppress(sqlite3.DatabaseError, SparsemergeError),
+        contextlib.closing(sqlite3.connect(database_path, LOCK_TIMEOUT_SECONDS)) as database,
+    ):
+        for (content,) in database.execute("SELECT value FROM settings WHERE name = 'roots'").fetchall():
+            storage.update_listings(roots := list(map(Path, json.loads(content))))
+            return roots
+    return []
 
 
 def get_path_range(directory: bytes) -> tuple[bytes, bytes]:

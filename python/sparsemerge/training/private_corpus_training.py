@@ -16,7 +16,7 @@ from sparsemerge.privacy.steps import choose_batches
 from sparsemerge.training.examples import ExampleEncoder, Record, read_public_text
 from sparsemerge.training.language_model import LanguageModelTrainer
 from sparsemerge.training.private_training import PrivateTraining
-from sparsemerge.training.processes import count_processes
+from sparsemerge.training.processes import count_processes, run_on_main
 from sparsemerge.training.settings import list_record_kinds
 
 # The rest of the time is for the noise, the step-size control and batches above the expected size.
@@ -34,7 +34,7 @@ class _PrivacyUnits(Sequence[list[int]]):
             )
         self._corpus = corpus
         self._objective = objective
-        self._group_keys = corpus.list_privacy_units(objective, are_distinct)
+        self._group_keys = run_on_main(lambda: corpus.list_privacy_units(objective, are_distinct))  # It writes.
 
     def __len__(self) -> int:
         return len(self._group_keys)
