@@ -86,6 +86,30 @@ The directory pass cost 0.07 cores, and all passes together 0.8 to 1.3.
 **Found by accident:** the measurement suspended a trainer for 330 s. That counted as the duration of its passes, so they then paused for 330 s, and a deletion went unnoticed. A pause is now the shorter of the last two passes
 (`test_one_long_pass_causes_no_long_pause`).
 
+## An attempt to send nothing after any withdrawal
+
+A prototype checked, before each submission, the files of all passages since the last discard. A real trainer with a tiny model, rounds of 1 s and 60,000 local files ran once with it and once without, on three cores.
+
+| After | 30 s | 60 s | 90 s | 120 s | 150 s |
+| --- | --- | --- | --- | --- | --- |
+| Passages to check | 3,500 | 6,500 | 10,300 | 14,200 | 18,200 |
+| Duration of one check, s | 0.1–0.2 | 0.2–0.3 | 0.3–0.4 | 0.4–0.5 | 0.6 |
+| Deltas in the last 30 s (without the prototype) | 29 (30) | 30 (30) | 30 (30) | 29 (29) | 27 (30) |
+
+The check grows by 32 µs per passage, and 120 passages per round. The following rows are calculated from that, and from 80 µs per file on the share.
+
+| Variant | Why it was not kept |
+| --- | --- |
+| The prototype | The check exceeds a round after 260 rounds, and ten rounds after 2,600, which breaks the promised inclusion |
+| Only the passages whose weight has not decayed below float32's precision | That is 546 updates, or 65,000 passages: 2 s locally, 5 s on the share, and 65,000 requests per update on S3. `decay` can be 1 |
+| Discard the residual whenever the check exceeds a tenth of a round | Every 26 rounds locally and every 10 on the share, while the residual needs about 33 to be sent. On S3, the requests grow with the square of that period |
+| Hold a delta until a pass that began after its steps has ended | It only proves that the steps preceded the withdrawal, which the check of the passages just read already does. The residual still leaves |
+| One update per complete pass | One update in 40 rounds. With rounds of at least two passes, the present design already gives that |
+| inotify | Exact for a local disk, but not for a share or S3, and it needs a watch per directory. Not built |
+
+None of them helps with a new excluded copy, which can appear in any directory, and so takes a whole walk to find. An exact rule needs one access per file and update, so its cost cannot be independent of the collection.
+`test_submission_checks_each_file_whose_training_can_be_in_the_residual` is expected to fail.
+
 ## What remains
 
 - An overwritten file, an entry of a small directory, and any object on S3 take a pass over all files to notice, unless they were trained on lately. A pass takes 10 to 25 µs per local file, and 80 µs per file on the share or object, on one core.

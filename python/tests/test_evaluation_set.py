@@ -98,7 +98,6 @@ def test_contracts_from_templates_keep_a_set_and_most_training_data(seed, contra
     assert evaluation and len(training) >= 0.7 * contract_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only near-duplicates of the set are dropped")
 def test_copied_passage_of_the_set_is_not_trained_on_among_contracts_from_templates():
     texts = [contract.text for contract in generate_contracts(40, 0)]
     replace_contracts(texts)

@@ -82,6 +82,18 @@ def test_submission_checks_the_files_that_were_read_and_only_those_are_scanned_a
     assert {item for item in accessed_paths if item.endswith(".txt")} == {str(Path(path).absolute())}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a pass beside training checks the older files")
+def test_submission_checks_each_file_whose_training_can_be_in_the_residual(monkeypatch):
+    monkeypatch.setattr(CorpusSweeper, "_repeat_sweep", lambda *arguments: None)  # No pass has reached the file yet.
+    monkeypatch.setattr("sparsemerge.documents.passage_log.MAXIMUM_RECENT_COUNT", 1)
+    with start_monitor() as monitor:
+        path = next(text for text in read_passages(is_held_out=False) if text in PATHS)
+        if monitor.find_change():
+            pytest.fail("find_change reports a change before the edit")
+        Path(path).write_text("edited")
+        assert monitor.find_change()
+
+
 def test_change_of_a_recently_read_file_is_noticed_without_a_submission_or_a_pass_over_all_files(monkeypatch):
     def repeat_recent_sweep(sweeper, process, name, run_step):
         if name.startswith("recently"):

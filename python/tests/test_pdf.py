@@ -212,7 +212,6 @@ def test_comment_adds_no_text_and_covers_the_same_text_beside_a_form_field(entri
     assert lines == [expected_line] + ["Ann"] * has_field
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the position of a page number")
 def test_number_that_remains_alone_in_a_redacted_line_is_read():
     page = draw_lines("Rent") + draw_lines("secret 45 secret", left=250, top=700) + draw_lines("End", top=660)
     assert read_lines(page + "249 696 38 14 re f 309 696 38 14 re f") == ["Rent", "45", "End"]

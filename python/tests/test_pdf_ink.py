@@ -229,14 +229,7 @@ def test_text_under_block_characters_is_skipped(text_color, block_color):
     assert not extract_pdf_text(content).text
 
 
-@pytest.mark.parametrize(
-    "character",
-    [
-        "■",
-        "●",
-        pytest.param("◆", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="not in SHAPE_CODES")),
-    ],
-)
+@pytest.mark.parametrize("character", "■●◆◼★")
 def test_white_text_on_a_large_character_is_read(character):
     content = print_overlapping_text(character, "font-size:140px;color:rgba(0,0,0,.87)", "25%", "color:white")
     assert "25%" in extract_pdf_text(content).text
@@ -249,7 +242,6 @@ def test_mark_in_a_check_box_is_read(check_box, mark):
     assert not extraction.omissions
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bullet counts as a cover of the watermark")
 def test_bullet_at_the_center_of_a_watermark_letter_is_read():
     assert "●" in extract_pdf_text(print_overlapping_text("D", "font-size:96px;color:silver", "●", "")).text
 

@@ -215,7 +215,12 @@ def _drop_overlaps(database: CorpusDatabase, objective: str, key: bytes) -> None
     is_frequent = len(contract_ids) > max(MAXIMUM_OVERLAP_COUNT, MAXIMUM_OVERLAP_FRACTION * contract_count)
     if is_frequent and _has_common_templates(database, objective):
         query = f"SELECT id FROM contracts WHERE unit IN (SELECT unit FROM contracts WHERE is_held_out = {EVALUATION})"
-        contract_ids.intersection_update(contract_id for (contract_id,) in execute(query))
+        draft_ids = {contract_id for (contract_id,) in execute(query)}
+        contract_ids = {
+            contract_id
+            for contract_id, item in database.iterate_fingerprints(condition, objective)
+            if contract_id in contract_ids and (contract_id in draft_ids or index.contains_text(item))
+        }
     execute(f"UPDATE contracts SET is_held_out = {TRAINING} WHERE {condition}", [objective])
     execute("DELETE FROM dropped_passages WHERE objective = ?", [objective])
     for contract_id in contract_ids | added_records:

@@ -15,6 +15,7 @@ from sparsemerge.documents.fingerprints import FINGERPRINT_TYPE, Fingerprints
 MINIMUM_OVERLAP = 0.2
 # It also does if it quotes the text: MINIMUM_QUOTE_COUNT of QUOTE_LENGTH consecutive fingerprints, about 200 words.
 QUOTE_LENGTH, MINIMUM_QUOTE_COUNT = 48, 30
+MINIMUM_CONTAINED_SHARE = 0.9
 # Bounds the work for a fingerprint that many texts have. It counts for the shortest ones.
 MAXIMUM_TEXTS_PER_FINGERPRINT = 16
 # A fingerprint is common if the contracts that have it reach a weight of COMMON_RATIO times that of the text's
@@ -56,6 +57,13 @@ class OverlapIndex:
         """Returns the indices of the texts that the contract with `fingerprints` equals or overlaps."""
         owners = self._find_owners(*self._find_hits(fingerprints[1:]), len(fingerprints) - 1)
         return [self._digests[digest], *owners] if (digest := int(fingerprints[0])) in self._digests else owners
+
+    def contains_text(self, fingerprints: Fingerprints) -> bool:
+        """Reports whether the contract with `fingerprints` has nearly all that is not common in one of the texts."""
+        hits = self._find_hits(fingerprints[1:])[1]
+        owners = [self._owners[self._bounds[hit] : self._bounds[hit + 1]] for hit in hits[~self._is_common[hits]]]
+        counts = numpy.bincount(numpy.concatenate([self._owners[:0], *owners]), minlength=len(self._texts))
+        return bool((counts >= numpy.maximum(MINIMUM_CONTAINED_SHARE * self._own_counts, MINIMUM_QUOTE_COUNT)).any())
 
     def select_hits(self, contracts: Iterable[tuple[int, Fingerprints]]) -> Iterator[tuple[int, Fingerprints]]:
         """Omits the contracts that share no fingerprint with a text, much faster than find_overlaps rejects them."""

@@ -144,6 +144,11 @@ def _list_patterns(row: list[Fragment], page_index: int) -> Iterator[tuple[str, 
     return itertools.product(texts, (interval, interval + 1))
 
 
+def _has_omitted_text(fragment: Fragment) -> bool:
+    """Hidden characters keep their width, and no visible one is nearly twice as wide as its line is high."""
+    return fragment.right - fragment.left > 2 * len(fragment.text) * fragment.height_points
+
+
 def _find_page_numbers(page: Page, rows: list[list[Fragment]]) -> Iterator[Fragment]:
     """Also finds those inside a page, where a converted document keeps the numbers of its original pages."""
     for index, (fragment, *others) in enumerate(rows):
@@ -152,7 +157,7 @@ def _find_page_numbers(page: Page, rows: list[list[Fragment]]) -> Iterator[Fragm
             yield from (item for item in rows[index] if is_outermost and LABELED_PAGE_NUMBER.fullmatch(item.text))
         elif LABELED_PAGE_NUMBER.fullmatch(FIELD_SEPARATOR.split(fragment.text)[-1] if is_outermost else fragment.text):
             yield fragment
-        elif BARE_PAGE_NUMBER.fullmatch(fragment.text):
+        elif BARE_PAGE_NUMBER.fullmatch(fragment.text) and not _has_omitted_text(fragment):
             neighbors = rows[max(0, index - 1) : index] + rows[index + 1 : index + 2]
             offset = (fragment.left + fragment.right - page.bounds.left - page.bounds.right) / 2
             is_centered = abs(offset) < 2 * fragment.height_points

@@ -26,7 +26,9 @@ from sparsemerge.documents.pdf_objects import (
 # In points. Lower shapes are rules and underlines.
 MINIMUM_COVER_SIZE = 3
 MAXIMUM_BORDER_SEGMENTS = 8
-SHAPE_CODES = [ord(character) for character in "\N{FULL BLOCK}\N{BLACK SQUARE}\N{BLACK CIRCLE}"]
+SHAPE_CODES = [ord(character) for character in "█■●◆◼⬛⬤▲▼★"]
+# A shape of less than this share of a glyph's height can neither hide it nor be its background.
+MINIMUM_SHAPE_SHARE = 0.3
 RENDERED_SIZE_PIXELS = 1600
 # The sampled positions along each side of a glyph's box.
 SAMPLE_POSITIONS = (numpy.arange(10) + 0.5) / 10
@@ -142,8 +144,10 @@ def _select_overlapping_shapes(objects: PageObjects, text: PageText) -> ndarray:
         owners, boxes = objects.find_owners(text), text.glyph_boxes
         is_other = ~is_shape & ~numpy.isin(text.codes[text.glyph_indices], CHECK_BOX_CODES)
         centers = (boxes[is_other, :2] + boxes[is_other, 2:]) / 2
+        heights = boxes[is_other, 3] - boxes[is_other, 1]
         for index in (~numpy.isin(owners, [-1, *owners[~is_shape]])).nonzero()[0]:
-            is_selected[owners[index]] |= has_overlap(centers, boxes[index]).any()
+            is_comparable = boxes[index, 3] - boxes[index, 1] >= MINIMUM_SHAPE_SHARE * heights
+            is_selected[owners[index]] |= (has_overlap(centers, boxes[index]) & is_comparable).any()
     return is_selected
 
 
