@@ -17,6 +17,7 @@ Result = TypeVar("Result")
 
 # The other processes wait for as long as the main process waits for a round.
 WAIT_TIMEOUT = datetime.timedelta(days=3650)
+ARRIVAL_KEY = "sparsemerge/main-process"
 
 
 def get_rank() -> int:
@@ -35,7 +36,13 @@ def join_process_group() -> Iterator[None]:
     if int(os.environ.get("WORLD_SIZE", 1)) == 1:
         yield
         return
-    distributed.init_process_group("cpu:gloo,cuda:nccl" if torch.cuda.is_available() else "gloo")
+    # The main process may read excluded files for hours first. The group keeps its default timeout, which ends a hang.
+    store, rank, process_count = next(distributed.rendezvous("env://", timeout=WAIT_TIMEOUT))
+    if rank == 0:
+        store.set(ARRIVAL_KEY, "arrived")
+    store.wait([ARRIVAL_KEY], WAIT_TIMEOUT)
+    backend = "cpu:gloo,cuda:nccl" if torch.cuda.is_available() else "gloo"
+    distributed.init_process_group(backend, store=store, rank=rank, world_size=process_count)
     yield
     distributed.destroy_process_group()
 
