@@ -216,7 +216,8 @@ func (o *Operator) selectSource(ctx context.Context, previous protocol.RunID, st
 	if start.Version != nil {
 		source = protocol.RunResult{Version: *start.Version, LastVersion: source.LastVersion}
 	}
-	if err == nil && source.UnconfirmedVersion > 0 { // The next run would end the vote, which can still confirm that training.
+	// The next run would end a vote that can still confirm the best version. A restored run has had no vote at all.
+	if err == nil && (source.UnconfirmedVersion > 0 || (source.IsUndecided && run.State == protocol.RunRestored)) {
 		cause := "too few members have evaluated the exact versions; their trainers can still do so"
 		if run.State == protocol.RunRestored {
 			cause = "the backup was taken before the members' vote"

@@ -195,6 +195,20 @@ func TestUnconfirmedBestVersionIsNeitherExportedNorDiscardedByDefault(t *testing
 	require.Contains(t, c.runCommand("run", "continue", "--version=1"), "from version 1")
 }
 
+func TestContinueAsksForAVersionOfARestoredRunWithoutLosses(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	firms := c.inviteFirms(1)
+	c.writeAdapter("initial")
+	c.createRun("initial")
+	c.trainWithoutLosses(firms)
+	c.runCommand("cluster", "backup", "backup")
+	c.eraseCoordinators()
+	c.runCommand("cluster", "restore", "backup")
+	c.expectError(4, "the backup was taken before the members' vote. Name a version", "run", "continue")
+	require.Contains(t, c.runCommand("run", "continue", "--last"), "from version 1")
+}
+
 func TestRepeatedContinueComparesAndReportsItsStart(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)
