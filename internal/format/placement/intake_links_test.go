@@ -2,9 +2,12 @@ package placement
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 func TestIntakeLinksIncludeSlowStoresButNoRelievedCoordinator(t *testing.T) {
@@ -41,4 +44,10 @@ func TestStoreWithALowLinkTakesNoPayloadsIfItsReplicaHasAnother(t *testing.T) {
 	alone := planLinks(0, map[string]float64{"coordinator-1": 10})
 	require.Len(t, alone.ListTargets(), 3, "every replica keeps each payload")
 	require.Empty(t, alone.ListSlowAddresses())
+	_, fullRate := planLinks(0, nil).GetIntake()
+	var err error
+	if _, rate := alone.GetIntake(); rate < fullRate/2 {
+		err = fmt.Errorf("the intake is %g bytes/s, expected at least half of %g", rate, fullRate)
+	}
+	knownbug.ExpectFailure(t, "A low `link_mbit` of a replica's only store slows every round", err)
 }

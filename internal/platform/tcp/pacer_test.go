@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 type countingConnection struct {
@@ -153,4 +157,52 @@ func TestManyMembersTogetherDelayAServerOnlyBriefly(t *testing.T) {
 			require.InDelta(t, 900_000, float64(byteCount.Load())/time.Since(startTime).Seconds(), 20_000)
 		})
 	}
+}
+
+// queuedConnection shares a link's queue with others, and has a window of unacknowledged bytes.
+type queuedConnection struct {
+	net.Conn
+	link   *rate.Limiter
+	delays *[]time.Duration
+	window chan struct{}
+}
+
+func (c queuedConnection) Write(content []byte) (int, error) {
+	c.window <- struct{}{}
+	delay := c.link.ReserveN(time.Now(), len(content)).Delay()
+	if time.AfterFunc(delay, func() { <-c.window }); c.delays != nil {
+		*c.delays = append(*c.delays, delay)
+	}
+	return len(content), nil
+}
+
+func TestHeartbeatsCrossASaturatedLinkWithinTheElectionTimeout(t *testing.T) {
+	measureDelay := func(actualMbit float64) (longest time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			pacer, link, startTime := NewPacer(8), rate.NewLimiter(rate.Limit(actualMbit*bytesPerMegabit), pacedWriteSize), time.Now()
+			var delays []time.Duration
+			var writers sync.WaitGroup
+			for index := range 20 {
+				inner, size := queuedConnection{link: link, window: make(chan struct{}, 8)}, pacedWriteSize
+				if index == 0 {
+					inner.delays, size = &delays, 200
+				}
+				connection, _ := pacer.paceConnection(inner, nil)
+				writers.Go(func() {
+					for ; time.Since(startTime) < 20*time.Second; time.Sleep(50 * time.Millisecond) {
+						_, _ = connection.Write(make([]byte, size))
+					}
+				})
+			}
+			writers.Wait()
+			longest = slices.Max(delays)
+		})
+		return longest
+	}
+	require.Less(t, measureDelay(8), 100*time.Millisecond)
+	var err error
+	if delay := measureDelay(4); delay > time.Second {
+		err = fmt.Errorf("a heartbeat took %s", delay)
+	}
+	knownbug.ExpectFailure(t, "A saturated link that is slower than its `link_mbit` can cost elections", err)
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 // The command is on three of five disks. Two become undetectably old, and the third fills up before it stores the commit index.
@@ -182,6 +184,9 @@ func TestCommandWithoutBlobsCommitsAfterAnEntryThatNoMajorityCanStore(t *testing
 		for _, follower := range followers[len(followers)-fullCount:] {
 			follower.isDiskFull, follower.hasLogReserve = true, true
 		}
+		if fullCount <= replicaCount/2 { // The other follower of three is down.
+			followers[0].crashProcess(false)
+		}
 		if hasPendingEntry {
 			s.submitCommand(leader, func(error) {})
 		}
@@ -202,4 +207,6 @@ func TestCommandWithoutBlobsCommitsAfterAnEntryThatNoMajorityCanStore(t *testing
 			require.NoError(t, checkCommit(1+seed, counts[0], counts[1], true), "seed %d, %d of %d disks", 1+seed, counts[1], counts[0])
 		}
 	}
+	require.NoError(t, checkCommit(1, 3, 1, false))
+	knownbug.ExpectFailure(t, "A disk that fills during a publication blocks every command while a coordinator is down", checkCommit(1, 3, 1, true))
 }
