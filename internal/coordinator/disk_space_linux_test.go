@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 
 func TestRunThatDoesNotFitCostsNoElectionAndNoSpace(t *testing.T) {
 	const checkpointSize = 8 << 20
-	// The checkpoint does not fit, its compressed copy does not, or both fit on a single coordinator.
+	// The checkpoint does not fit, its compressed copy does not, or both fit only on the leader.
 	for _, freeSizes := range [][3]int64{{4 << 20, 4 << 20, 4 << 20}, {10 << 20, 10 << 20, 10 << 20}, {40 << 20, 10 << 20, 10 << 20}} {
 		t.Run(fmt.Sprint(freeSizes), func(t *testing.T) {
 			t.Parallel()
@@ -39,6 +40,10 @@ func TestRunThatDoesNotFitCostsNoElectionAndNoSpace(t *testing.T) {
 			f := startRunOnCluster(t, cluster, 1, func(*protocol.RunSettings) {})
 			f.publishVersion(1)
 			var usedSizes []int64
+			leader, err := cluster.FindLeader(f.getContext())
+			require.NoError(t, err)
+			index := slices.Index(cluster.Coordinators, leader)
+			directories[0], directories[index] = directories[index], directories[0]
 			for index, directory := range directories {
 				usedSizes = append(usedSizes, getUsedSize(directory))
 				require.NoError(t, unix.Mount("", directory, "", unix.MS_REMOUNT, fmt.Sprint("size=", usedSizes[index]+freeSizes[index])))
@@ -57,11 +62,14 @@ func TestRunThatDoesNotFitCostsNoElectionAndNoSpace(t *testing.T) {
 				Tensors: []protocol.Tensor{{Name: "weight", Shape: []int{len(values)}, DType: "F32"}},
 			}
 			require.NoError(t, cluster.Operator.Client.ControlRun(f.getContext(), f.run, protocol.ActionStop))
-			for _, node := range cluster.Coordinators { // The command's own attempt limit takes over a minute.
+			for range 3 { // The command's own attempt limit takes over a minute.
+				node, err := cluster.FindLeader(f.getContext())
+				require.NoError(t, err)
 				creator := *cluster.Operator
 				creator.Client = creator.Client.SelectReplica(node.Address, 2)
-				_, err := creator.CreateRun(f.getContext(), "large", protocol.GetDefaultRunSettings(), specification, values)
+				_, err = creator.CreateRun(f.getContext(), "large", protocol.GetDefaultRunSettings(), specification, values)
 				require.ErrorContains(t, err, "no space left on device")
+				time.Sleep(2 * time.Second) // A leader whose write has failed resigns within that time.
 			}
 			require.LessOrEqual(t, getTerm(), term+1, "a busy machine can cost one election")
 			for index, directory := range directories {
