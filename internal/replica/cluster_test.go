@@ -25,6 +25,7 @@ import (
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/platform/tcp"
 )
 
 const (
@@ -91,12 +92,18 @@ type testCluster struct {
 	replicas      map[uint64]*testReplica
 	peers         map[uint64]string
 	retainedCount int
+	// pacer, unless nil, paces the responses of all replicas together.
+	pacer *tcp.Pacer
 }
 
 func newTestCluster(t testing.TB, voterCount uint64) *testCluster {
+	return newPacedTestCluster(t, voterCount, nil)
+}
+
+func newPacedTestCluster(t testing.TB, voterCount uint64, pacer *tcp.Pacer) *testCluster {
 	authority, err := identity.CreateAuthority(t.TempDir())
 	require.NoError(t, err)
-	cluster := &testCluster{t: t, authority: authority, replicas: map[uint64]*testReplica{}, peers: map[uint64]string{}, retainedCount: 1 << 30}
+	cluster := &testCluster{t: t, authority: authority, replicas: map[uint64]*testReplica{}, peers: map[uint64]string{}, retainedCount: 1 << 30, pacer: pacer}
 	for id := range voterCount {
 		cluster.peers[id+1] = cluster.addReplica(id+1, false).server.Listener.Addr().String()
 	}
@@ -130,7 +137,11 @@ func (c *testCluster) addReplica(id uint64, join bool) *testReplica {
 		}
 	})))
 	replica.server.Config.ErrorLog = log.New(io.Discard, "", 0)
-	replica.server.Listener = tls.NewListener(observedListener{replica.server.Listener, replica}, credentials.GetServerTLS())
+	replica.server.Listener = tls.NewListener(c.pacer.PaceListener(observedListener{replica.server.Listener, replica}), credentials.GetServerTLS())
+	replica.server.Config.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
+		tcp.IdentifyClient(connection, nil)
+		return tcp.WithConnection(ctx, connection)
+	}
 	replica.server.Start()
 	httpTransport := &http.Transport{
 		TLSClientConfig:     credentials.GetClientTLS(),

@@ -54,6 +54,8 @@ type aggregatorRecord struct {
 	needsProbe, isProbing bool
 	// ownsAddress is true once the aggregator's own certificate has answered at the address of heartbeat.
 	ownsAddress bool
+	// isSuperseded is true for a silent aggregator whose address another one owns. Only its exclusion still matters.
+	isSuperseded bool
 }
 
 // getProblem returns why the aggregator is unusable, or "".
@@ -91,7 +93,14 @@ func (r *registry) recordHeartbeat(certificate *x509.Certificate, message shard.
 	}
 	isProbeDue = r.hasProbes && record.needsProbe && !record.isProbing
 	record.heartbeat, record.lastHeartbeat, record.isProbing = message, time.Now(), record.isProbing || isProbeDue
+	record.isSuperseded = false
 	r.records[name] = record
+	for otherName, other := range r.records {
+		if record.ownsAddress && other.heartbeat.Address == message.Address && time.Since(other.lastHeartbeat) > timeout {
+			other.isSuperseded = true
+			r.records[otherName] = other
+		}
+	}
 	return isProbeDue, nil
 }
 
@@ -144,6 +153,9 @@ func (r *registry) listHealth(timeout time.Duration) []protocol.AggregatorStatus
 	})
 	list := make([]protocol.AggregatorStatus, 0, len(r.records))
 	for _, record := range r.records {
+		if record.isSuperseded {
+			continue
+		}
 		problem := record.getProblem(timeout)
 		list = append(list, protocol.AggregatorStatus{
 			Address: record.heartbeat.Address, Healthy: problem == "", Problem: problem, SilenceSeconds: time.Since(record.lastHeartbeat).Seconds(),
@@ -167,7 +179,7 @@ func (r *registry) divideWorkers(timeout time.Duration) (punctual, slow []worker
 	for _, name := range slices.Sorted(maps.Keys(r.records)) {
 		record := r.records[name]
 		current, isSlow := worker{name, record.heartbeat.Address, record.validityStart}, time.Now().Before(record.backoffEnd)
-		if isSlow && record.ownsAddress {
+		if isSlow && record.ownsAddress && !record.isSuperseded {
 			slow = append(slow, current)
 		}
 		if record.getProblem(timeout) == "" {
@@ -186,7 +198,7 @@ func (r *registry) listCaches(timeout time.Duration) (caches []Cache) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, record := range r.records {
-		if message := record.heartbeat; message.LinkMbit > 0 && time.Since(record.lastHeartbeat) <= retentionPeriod {
+		if message := record.heartbeat; message.LinkMbit > 0 && !record.isSuperseded && time.Since(record.lastHeartbeat) <= retentionPeriod {
 			caches = append(caches, Cache{
 				Address: message.Address, LinkMbit: message.LinkMbit, KeyRevision: message.KeyRevision, HeartbeatTime: record.lastHeartbeat,
 				IsHealthy: record.getProblem(timeout) == "",

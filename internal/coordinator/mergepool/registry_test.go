@@ -82,3 +82,35 @@ func TestOnlyOneRestartPerHourEndsABackoff(t *testing.T) {
 		pool.recordSpeed(worker{name: "aggregator-1"}, true, true)
 	}
 }
+
+func TestAggregatorAtTheAddressOfASilentOneReplacesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const address = "127.0.0.1:1"
+		owner := "removed"
+		pool := NewPool(PoolConfig{Logger: slog.New(slog.DiscardHandler), ProbeAggregator: func(name, _ string) error {
+			return map[bool]error{false: errors.New("another certificate answers")}[name == owner]
+		}})
+		sendHeartbeats := func(name string) {
+			for range 2 {
+				require.NoError(t, pool.RecordHeartbeat(shard.Heartbeat{Address: address, LinkMbit: 1}, createCertificate(name)))
+				synctest.Wait()
+			}
+		}
+		sendHeartbeats("removed")
+		pool.recordSpeed(worker{name: "removed"}, true, true)
+		pool.excludeAggregator(&session{worker: worker{name: "removed"}, startTime: time.Now()}, "wrong sums")
+		time.Sleep(2 * pool.timeouts.liveness)
+		sendHeartbeats("added")
+		require.Len(t, pool.ListAggregators(), 2, "a heartbeat alone proves no address")
+
+		owner = "added"
+		sendHeartbeats("added")
+		require.Len(t, pool.ListAggregators(), 1)
+		require.True(t, pool.ListAggregators()[0].Healthy)
+		require.Len(t, pool.ListCaches(), 1)
+		require.Empty(t, pool.ListSlowAddresses())
+		sendHeartbeats("removed")
+		require.Equal(t, "added", pool.registry.listWorkers(waitTimeout)[0].name)
+		require.Contains(t, pool.ListExclusions(), "removed")
+	})
+}

@@ -206,3 +206,25 @@ func TestHeartbeatsCrossASaturatedLinkWithinTheElectionTimeout(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "A saturated link that is slower than its `link_mbit` can cost elections", err)
 }
+
+// A replica that catches up reads 64 ranges at a time, and a follower reads a small delta on one connection.
+func TestPublicationGetsItsShareBesideARecovery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, startTime := NewPacer(20), time.Now()
+		writeBytes := func(size int) {
+			connection, _ := pacer.paceConnection(countingConnection{byteCount: new(atomic.Int64)}, nil)
+			_, _ = connection.Write(make([]byte, size))
+		}
+		var ranges sync.WaitGroup
+		defer ranges.Wait()
+		for range 64 {
+			ranges.Go(func() { writeBytes(1 << 20) })
+		}
+		synctest.Wait()
+		var err error
+		if writeBytes(370_000); time.Since(startTime) > time.Second {
+			err = fmt.Errorf("a delta for 0.2 s of the link took %s", time.Since(startTime))
+		}
+		knownbug.ExpectFailure(t, "On a slow link, a coordinator that catches up slows the rounds", err)
+	})
+}

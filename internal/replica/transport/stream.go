@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sparsemerge/internal/platform/tcp"
 	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/replica/consensus"
 )
@@ -76,6 +77,8 @@ func (t *Transport) serveStream(writer http.ResponseWriter, request *http.Reques
 	served.cancelStream = cancel
 	target.mutex.Unlock()
 
+	// A stream that waited for its turns behind hundreds of uploads' copies would time out, and lose the messages on its way.
+	defer tcp.GrantPriority(tcp.GetConnection(request.Context()))()
 	err = t.writeStream(ctx, writer, served.messages)
 	t.config.Logger.Debug("outgoing stream ended", "peer", from, "lane", laneIndex, "error", err)
 	t.config.Receiver.ReportDisconnect(from)
