@@ -242,7 +242,7 @@ def test_epsilon_is_stored_before_pytorch_is_imported(consortium, adapter_direct
     consortium.enroll_member("firm")
     start_trainer_without_pytorch(consortium, contracts_directory, "--epsilon=3")
     consortium.create_run(adapter_directory, rounds=1)
-    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 0
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 5  # Its only voter abstains.
     assert 2.99 < consortium.run_command("member", "status", "--directory=firm")["privacy"]["spent_epsilon"] <= 3
 
 
@@ -357,7 +357,7 @@ def test_withdrawn_contract_discards_the_residual_and_the_outbox(
     wait_until(lambda: not consortium.run_command("member", "status", "--directory=firm")["outbox_round"])
 
     consortium.run_command("run", "update", "--set=minimum_updates=1", "--set=deadline_seconds=60")
-    assert consortium.start_trainer("firm", data_directory).wait(TIMEOUT_SECONDS) == 0
+    assert consortium.start_trainer("firm", data_directory).wait(TIMEOUT_SECONDS) == 5  # Half of the voters are absent.
     assert consortium.read_log("agent").count("the residual is discarded") == 1
 
 
