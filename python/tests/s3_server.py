@@ -17,6 +17,8 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
         self.server.is_responsive.wait()
         if self.server.is_denied or key in self.server.denied_keys:
             self.send_content(403, b"<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>")
+        elif key in self.server.failing_keys and self.command == "GET":
+            self.send_content(400, b"<Error><Code>InvalidRequest</Code><Message>Invalid</Message></Error>")
         elif "list-type" in query:
             self.server.listed_prefixes.append(prefix := query.get("prefix", ""))
             self.send_content(200, self.format_listing(prefix, query.get("continuation-token", "")))
@@ -59,6 +61,7 @@ def start_s3_server(directory):
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), RequestHandler) as server:
         server.objects, server.denied_keys, server.is_denied = {}, set(), False
         server.listed_prefixes, server.is_responsive = [], threading.Event()
+        server.failing_keys = set()
         server.is_responsive.set()
         server.environment = {
             "AWS_ENDPOINT_URL": f"http://127.0.0.1:{server.server_port}",

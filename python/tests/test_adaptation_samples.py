@@ -129,7 +129,7 @@ def test_mixed_objective_draws_each_record_once_per_pass_and_evaluates_both_kind
     examples = contract_training.sample_held_out_examples(corpus, encoder, "text+chat", 4096, False)
     assert {example.labels[1] == IGNORED_LABEL for example in examples} == {False, True}
     with pytest.raises(sparsemerge.SparsemergeError, match="privacy needs one kind of records"):
-        PrivateCorpusTraining(mock.Mock(), encoder, corpus, "text+chat", 1, 8, True)
+        PrivateCorpusTraining(mock.Mock(), encoder, corpus, "text+chat", 1, True)
 
 
 def test_base_loss_does_not_depend_on_the_adapter_initialization(corpus):

@@ -73,15 +73,49 @@ def write_email(path, sender, attachment):
     Path(path).write_bytes(bytes(message))
 
 
+@pytest.mark.parametrize("pattern", ["client=Acme", "Acme"])
+def test_unreadable_table_stops_each_scan_with_a_pattern_for_fields(pattern, failing_names):
+    for year, text in ((2019, SECRET), (2025, "Fee")):
+        write_records(f"data/{year}.jsonl", [{"client": "Acme", "text": text}])
+    write_text("data/copy.txt", SECRET)
+    failing_names.add("2019.jsonl")
+    for _ in range(2):
+        with pytest.raises(SparsemergeError, match=r"2019\.jsonl' is unreadable.*--skip"):
+            scan_texts(pattern)
+    failing_names.clear()
+    assert scan_texts() == PUBLIC
+
+
 def test_table_that_cannot_be_read_for_a_new_pattern_loses_its_rows_until_it_is_read(failing_names):
-    for year in (2019, 2025):
-        write_records(f"data/{year}.jsonl", [{"client": name, "text": f"{name} {year}"} for name in ("Acme", "Bolt")])
+    write_records("data/2019.jsonl", [{"client": name, "text": f"{name} 2019"} for name in ("Acme", "Bolt")])
+    write_records("data/2025.jsonl", [{"client": "Bolt", "text": "Bolt 2025"}])
+    write_files("data/Acme/a.txt")  # So far the pattern has matched only a path.
     scan_texts()
     failing_names.add("2019.jsonl")
-    assert scan_texts("client=Acme") == PUBLIC | {"Bolt 2025"}
+    assert scan_texts("Acme") == PUBLIC | {"Bolt 2025"}
     assert "2019.jsonl' is unreadable" in PROBLEMS_PATH.read_text()
     failing_names.clear()
     assert scan_texts() == PUBLIC | {"Bolt 2019", "Bolt 2025"}
+
+
+@pytest.mark.parametrize("has_own_match", [False, True])
+def test_experiment_withholds_a_copy_of_a_file_that_production_has_not_read_yet(has_own_match, monkeypatch):
+    for path in ("data/Litigation/a.txt", "data/Sales/copy.txt"):
+        write_text(path, SECRET)
+    write_files(*["data/Sales/Litigation/b.txt"] * has_own_match)
+    Path("member/member.toml").touch()
+    with monkeypatch.context() as context, pytest.raises(KeyboardInterrupt):
+        context.setattr("sparsemerge.documents.selection.read_files", interrupt_reading)
+        scan_texts("Litigation")
+    assert scan_texts(data="data/Sales", experiment="trial") == PUBLIC
+    monkeypatch.setattr("sparsemerge.documents.selection.Selection.record_new_patterns", None)  # It is done once.
+    assert scan_texts(data="data/Sales", experiment="trial") == scan_texts() == PUBLIC
+
+
+def interrupt_reading(items, *arguments):
+    if list(items):
+        raise KeyboardInterrupt
+    return iter(())
 
 
 def test_trainer_applies_a_text_that_another_process_has_stored():

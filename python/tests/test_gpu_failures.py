@@ -83,7 +83,7 @@ class ScalarReadCounter(TorchDispatchMode):
 def test_private_example_waits_for_the_device_only_inside_the_model(base_directory):
     options = ModelOptions(str(base_directory))
     trainer, tokenizer = load_trainer(create_lora_config(4, "CAUSAL_LM"), TrainerSettings(24), options)
-    privacy = PrivateCorpusTraining(trainer, ExampleEncoder(tokenizer, 24), mock.MagicMock(), "text", 4, 8, True)
+    privacy = PrivateCorpusTraining(trainer, ExampleEncoder(tokenizer, 24), mock.MagicMock(), "text", 4, True)
     with ScalarReadCounter() as model_counter:
         trainer.model(input_ids=torch.ones(1, 16, dtype=torch.long, device=trainer.device))
     with ScalarReadCounter() as counter:

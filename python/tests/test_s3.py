@@ -173,3 +173,24 @@ def test_outage_blocks_the_updates_and_withdraws_nothing(server, is_silent, monk
         wait_until(lambda: not is_blocked())
         monitor.check_contracts()
     assert not Path("member/discard-residual").exists()
+
+
+@pytest.mark.parametrize("block_bytes", [100, 1 << 20], ids=["several requests", "one request"])
+@pytest.mark.parametrize("name", ["a.txt", "a.zip", "a.parquet"])
+@pytest.mark.parametrize("failure", ["refusal", "timeout"])
+def test_failed_download_of_an_excluded_object_stops_the_scan(server, name, block_bytes, failure, monkeypatch):
+    def raise_timeout(*arguments, **options):
+        raise TimeoutError
+
+    monkeypatch.setattr(storage, "BLOCK_BYTES", block_bytes)
+    contents = {"a.zip": create_archive({"a.txt": SECRET}), "a.parquet": format_parquet([{"text": SECRET}])}
+    server.objects[key := f"contracts/Litigation/{name}"] = contents.get(name, SECRET.encode())
+    write_text("data/copy.txt", SECRET)
+    with monkeypatch.context() as context, pytest.raises(SparsemergeError, match="excluded paths cannot be read"):
+        if failure == "refusal":
+            context.setattr(server, "failing_keys", {key})
+        else:
+            for method in ("s3fs.S3FileSystem._cat_file", "s3fs.S3File._fetch_range"):
+                context.setattr(method, raise_timeout)
+        scan_texts("Litigation", data=[ROOT, "data"])
+    assert scan_texts("Litigation", data=[ROOT, "data"]) == PUBLIC | {"Rent", "Term"}

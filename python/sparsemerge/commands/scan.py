@@ -23,6 +23,7 @@ from sparsemerge.documents.exclusions import SKIP_PREFIX
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.fingerprints import Fingerprints, compute_group_key
 from sparsemerge.documents.listing import Roots, list_roots
+from sparsemerge.documents.other_runs import store_roots
 from sparsemerge.documents.quarantine import describe_quarantine
 from sparsemerge.documents.record_groups import RecordGroups
 from sparsemerge.documents.selection import Candidate, Selection
@@ -120,6 +121,7 @@ def store_exclusions(arguments: argparse.Namespace) -> list[str]:
     roots, directory = arguments.data, arguments.directory
     if new_lines := list_new_patterns(directory, list_exclusions(arguments)):
         Selection(roots, new_lines, directory, is_review=True).check_new_patterns()
+    store_roots(create_run_directory(directory, arguments.experiment), roots)
     store_patterns(directory, _list_flag_lines(arguments))
     selection = Selection(roots, lines := list_exclusions(arguments), directory)
     if not all(exclusion.roots for exclusion in selection.exclusions):  # The first scan can be much later.

@@ -4,7 +4,7 @@ import contextlib
 import dataclasses
 import functools
 import itertools
-import json
+import logging
 import operator
 import os
 import sqlite3
@@ -16,18 +16,21 @@ from numpy.typing import NDArray
 
 from sparsemerge.documents import corpus_units, storage
 from sparsemerge.documents.access_thread import call_in_access_thread
-from sparsemerge.documents.corpus_database import LOCK_TIMEOUT_SECONDS, CorpusDatabase
+from sparsemerge.documents.corpus_database import CorpusDatabase
 from sparsemerge.documents.corpus_scan import CorpusScan
 from sparsemerge.documents.evaluation_set import HELD_OUT_PERIOD
 from sparsemerge.documents.exclusion_store import get_text_revision
 from sparsemerge.documents.fingerprints import compute_key, compute_key_digest, load_key
 from sparsemerge.documents.listing import Roots, list_roots, resolve_data_directories
+from sparsemerge.documents.other_runs import list_other_roots
 from sparsemerge.documents.quarantine import load_approved_keys
+from sparsemerge.documents.readings import READER_VERSION
 from sparsemerge.documents.selection import Selection, UnreadFile
 from sparsemerge.documents.signatures import list_signatures
-from sparsemerge.documents.stopped_runs import list_other_corpora
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.run_directory import find_member_directory
+
+logger = logging.getLogger(__name__)
 
 FILE_CHECKS_PER_QUERY = 4000
 # A scan of more objects of S3 than this lists the roots instead of sending one request for each object.
@@ -81,8 +84,6 @@ class Corpus(CorpusDatabase):
         if paths is None:
             storage.update_listings(list_roots(roots))
             self.data_directories = call_in_access_thread(lambda: resolve_data_directories(roots))
-            with self._translate_errors(), self:
-                self.replace_setting("roots", json.dumps([str(root.absolute()) for root in list_roots(roots)]))
         elif sum(map(storage.is_remote, paths)) > MAXIMUM_OBJECT_REQUEST_COUNT:
             storage.update_listings(list_roots(roots))
         else:
@@ -111,15 +112,32 @@ class Corpus(CorpusDatabase):
         return paths.union(*map(self.list_paths_below, directories))
 
     def _record_patterns(self, roots: Roots, lines: Sequence[str], record: Callable[[Selection], None]) -> Selection:
-        """Calls `record`. Raises SparsemergeError if a pattern matches in the data of none of the member's runs."""
-        record(selection := Selection(roots, lines, self.directory))
-        for path in list_other_corpora(self.directory, self.path):
-            if all(exclusion.roots for exclusion in selection.exclusions):
-                break
-            if other_roots := _list_stored_roots(path):
-                Selection(other_roots, lines, self.directory).record_new_patterns()
-            record(selection := Selection(roots, lines, self.directory))
+        """Calls `record`. Raises SparsemergeError if a pattern matches in the data of none of the member's runs.
+
+        For each new pattern, it also reads the excluded files of the other runs, whose trainers may be slow or stopped.
+        """
+
+        def compute_revision() -> str:
+            generations = sorted(exclusion.generation for exclusion in selection.exclusions)
+            return str(compute_key(ascii((READER_VERSION, generations, other_roots)), "roots"))
+
+        selection = Selection(roots, lines, self.directory)
+        other_roots = list_other_roots(self.path.parent, roots) if selection.exclusions else []
+        if other_roots and self.get_setting("other_roots") != compute_revision():
+            for items in list(other_roots):
+                try:
+                    storage.update_listings(items)
+                except SparsemergeError as error:  # This process may lack the other run's credentials.
+                    logger.warning("the excluded files of another run are left to its trainer: %s", error)
+                    other_roots.remove(items)
+                else:
+                    Selection(items, lines, self.directory).record_new_patterns()
+            selection = Selection(roots, lines, self.directory)
+        record(selection)
         selection.check_patterns()
+        if other_roots:
+            with self._translate_errors(), self:
+                self.replace_setting("other_roots", compute_revision())
         return selection
 
     def update_units(self) -> None:
@@ -300,18 +318,6 @@ class Corpus(CorpusDatabase):
     def _has_file(self, file_keys: FileKeys, path: bytes) -> bool:
         key = self._compute_file_key(path)
         return bool(file_keys.searchsorted(key, "right") > file_keys.searchsorted(key))
-
-
-def _list_stored_roots(database_path: Path) -> list[Path]:
-    """Returns those of the last complete scan of another run, or none if they are unknown or cannot be listed."""
-    with (
-        contextlib.suppress(sqlite3.DatabaseError, SparsemergeError),
-        contextlib.closing(sqlite3.connect(database_path, LOCK_TIMEOUT_SECONDS)) as database,
-    ):
-        for (content,) in database.execute("SELECT value FROM settings WHERE name = 'roots'").fetchall():
-            storage.update_listings(roots := list(map(Path, json.loads(content))))
-            return roots
-    return []
 
 
 def get_path_range(directory: bytes) -> tuple[bytes, bytes]:

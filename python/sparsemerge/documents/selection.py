@@ -61,6 +61,8 @@ PROGRESS_INTERVAL_SECONDS, SAVE_INTERVAL_SECONDS = 10, 30
 NAMED_PROBLEM_COUNT = 20
 KINDS_WITHOUT_TEXT = ("unreadable", "unsupported", "scanned")
 FIELD_SUFFIXES = (*RECORD_SUFFIXES, *CONTAINER_REASONS)
+# An exclusion has this among its identities once it has matched a record or member of a file that it does not cover.
+FIELD_IDENTITY = identities.compute_hash("field")
 
 Item = TypeVar("Item")
 
@@ -120,6 +122,7 @@ class Selection:
         )
         self._matched, self._shared_names = set[Exclusion](), dict[str, SharedNames]()
         self._unread_problems: list[Problem] = []  # Of covered files and directories.
+        self._table_problems: list[Problem] = []  # The temporary ones of the other tables and containers.
         # The files that record_covered_files could not read completely, so that any of their records may match.
         self.incomplete_files = set[Path]()
         # The outermost covered paths that iterate_unread_files has visited, and whether any may have another path.
@@ -189,11 +192,13 @@ class Selection:
     def record_covered_files(self, files: Iterable[UnreadFile] | None = None) -> None:
         """Stores the fingerprints of `files`, by default of all of iterate_unread_files. It resumes if interrupted.
 
-        Raises SparsemergeError if a covered file may have text that this process cannot read.
+        Raises SparsemergeError if a file may have excluded text that this process cannot read.
         """
         files = list(self._list_unread_files() if files is None else files)
         while self._store_texts(files):  # The other records of a newly excluded "contract" can be in any table.
             files = self._collect_unread_files(may_have_excluded_text)
+        if any(FIELD_IDENTITY in item.identities for item in self.exclusions):
+            self._unread_problems += self._table_problems
         self._unread_problems = list({str(problem): problem for problem in self._unread_problems}.values())
         if problems := [problem for problem in self._unread_problems if problem.is_temporary or problem.exceeds_limit]:
             raise SparsemergeError(
@@ -255,7 +260,10 @@ class Selection:
             group_digest, has_groups = self._group_digest, False
             for item in items:
                 exclusions = covers | {match for match in self._match_fields(item.fields) if not match.is_skip}
+                for exclusion in exclusions - covers:
+                    exclusion.identities.add(FIELD_IDENTITY)
                 if isinstance(item, Problem):
+                    self._table_problems += [item] * item.is_temporary
                     is_complete &= not (item.is_retried(path) or (exclusions and item.exceeds_limit))
                     self._unread_problems += [item] if exclusions and item.kind in KINDS_WITHOUT_TEXT else []
                 has_groups |= bool(groups := list_groups(item.fields))

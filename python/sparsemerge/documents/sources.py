@@ -89,10 +89,12 @@ class Source:
             )
         if isinstance(error, LimitError):
             return dataclasses.replace(self.create_problem("unreadable", str(error)), exceeds_limit=True)
-        if isinstance(error, OSError) and error.errno:
-            return dataclasses.replace(describe_access_error(self.location, error), fields=self.fields)
+        cause = error if isinstance(error, OSError) else error.__context__  # zipfile reports a failed read as damage.
+        if isinstance(cause, OSError) and cause.errno:
+            problem = describe_access_error(self.location, cause)
+            if cause is error or problem.is_temporary:
+                return dataclasses.replace(problem, fields=self.fields)
         is_temporary = isinstance(error, RendererError | SparsemergeError | MemoryError | PermissionError)
-        is_temporary |= type(error).__module__.startswith(("botocore", "aiohttp"))
         return self.create_problem(
             "unreadable", f"{type(error).__name__}: {' '.join(str(error).split())}", is_temporary
         )

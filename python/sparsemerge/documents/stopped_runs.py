@@ -15,15 +15,10 @@ from sparsemerge.run_directory import EXPERIMENTS_NAME
 logger = logging.getLogger(__name__)
 
 
-def list_other_corpora(member_directory: Path, own_path: Path) -> list[Path]:
-    """Returns those of all runs, stopped or not."""
-    paths = [*member_directory.glob("corpus.sqlite"), *member_directory.glob(f"{EXPERIMENTS_NAME}/*/corpus.sqlite")]
-    return [path for path in paths if path != own_path]
-
-
 def erase_contracts(member_directory: Path, own_path: Path, digests: Sequence[int], key: bytes) -> None:
     """Removes `digests` from each corpus but `own_path` that is not in use. Its next scan reads their files again."""
-    for path in list_other_corpora(member_directory, own_path) if digests else ():
+    paths = [*member_directory.glob("corpus.sqlite"), *member_directory.glob(f"{EXPERIMENTS_NAME}/*/corpus.sqlite")]
+    for path in (path for path in paths if digests and path != own_path):
         try:
             with (
                 contextlib.suppress(filelock.Timeout),  # Its trainer notices the change.

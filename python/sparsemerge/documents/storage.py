@@ -4,6 +4,7 @@ The status of an object comes from the last listing of its root, because a reque
 """
 
 import collections
+import contextlib
 import datetime
 import errno
 import functools
@@ -176,12 +177,47 @@ def open_file(path: Path) -> IO[bytes]:
         return path.open("rb")
     file_system, location = _create_file_system(os.getpid()), format_location(path)
     # One request reads one version, so no other must ask for that version first. The object may have grown.
-    if 0 < get_status(path).st_size < BLOCK_BYTES:
-        content = file_system.cat_file(location, start=0, end=BLOCK_BYTES)
-        if len(content) < BLOCK_BYTES:
-            return io.BytesIO(content)
-    file: IO[bytes] = file_system.open(location, "rb", block_size=BLOCK_BYTES)
-    return file
+    with _translate_errors():
+        if 0 < get_status(path).st_size < BLOCK_BYTES:
+            content = file_system.cat_file(location, start=0, end=BLOCK_BYTES)
+            if len(content) < BLOCK_BYTES:
+                return io.BytesIO(content)
+        return io.BufferedReader(_RemoteFile(file_system.open(location, "rb", block_size=BLOCK_BYTES)))
+
+
+class _RemoteFile(io.RawIOBase):
+    """Passes the reads of a file of s3fs through _translate_errors."""
+
+    def __init__(self, file: Any) -> None:
+        self._file = file
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        return int(self._file.seek(offset, whence))
+
+    def readinto(self, buffer: Any) -> int:
+        with _translate_errors():
+            return int(self._file.readinto(buffer))
+
+    def close(self) -> None:
+        self._file.close()
+        super().close()
+
+
+@contextlib.contextmanager
+def _translate_errors() -> Iterator[None]:
+    """Raises EIO for any failed request but that for a missing key, because its cause is outside the object."""
+    try:
+        yield
+    except FileNotFoundError:
+        raise
+    except Exception as error:  # A timeout has no errno, and s3fs has EINVAL for many refusals.
+        raise OSError(errno.EIO, str(error) or type(error).__name__) from error
 
 
 def _get_mode(path: AnyPath) -> int:

@@ -96,7 +96,7 @@ def train_on_corpus(
         )
 
         examples_per_step = batch_size * accumulation_steps * count_processes()
-        privacy = PrivateCorpusTraining(trainer, encoder, corpus, objective, examples_per_step, None, are_distinct)
+        privacy = PrivateCorpusTraining(trainer, encoder, corpus, objective, examples_per_step, are_distinct)
         next(examples)  # Raises if no record is usable, before steps of pure noise spend the budget.
     record = RunRecord.resume_run(member.run_directory, run.run_id)
     record.inherit_training(member.directory, source_run_digest)

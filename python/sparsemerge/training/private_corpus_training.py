@@ -59,11 +59,10 @@ class PrivateCorpusTraining(PrivateTraining):
         corpus: Corpus,
         objective: str,
         examples_per_step: int,
-        epsilon: float | None,
         are_distinct: bool,
     ) -> None:
         contracts = _PrivacyUnits(corpus, objective, are_distinct)
-        super().__init__(trainer.optimizer, contracts, self._backpropagate_passage, epsilon=epsilon)
+        super().__init__(trainer.optimizer, contracts, self._backpropagate_passage)
         self.token_count = 0
         self._corpus = corpus
         self._trainer = trainer
