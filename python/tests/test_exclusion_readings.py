@@ -391,10 +391,11 @@ def test_no_order_of_two_trainers_and_read_errors_keeps_an_excluded_text(seed, f
             index = remaining_indices.pop(generator.randrange(len(remaining_indices)))
             history.append(name := publish_secret(generator, f"step {step}", texts[index]))
             monitors = generator.sample([production, experiment], 2)
-            if not name.endswith(".txt") and generator.random() < 0.5:  # An error on a covered path ends the trainer.
+            if not name.endswith(".txt") and generator.random() < 0.5:
                 history.append("read error")
                 failing_names.add(name)
-                check_until_current(generator.choice(monitors))
+                with pytest.raises(SparsemergeError, match="copies of their text would be trained on"):
+                    check_until_current(generator.choice(monitors))
                 failing_names.clear()
             for monitor in monitors:
                 check_until_current(monitor)

@@ -385,7 +385,7 @@ def test_pattern_that_matches_only_the_data_of_another_run_withholds_its_copies(
     for path in ("data/Loans/a.txt", "data/Share/copy.txt"):
         write_text(path, SECRET)
     Path("member/member.toml").touch()
-    scan_texts()
+    scan_texts(scan_only=True)
     arguments = create_arguments(data=[Path("data/Share")], experiment="trial")
     with corpus_monitor.monitor_corpus(
         arguments, SendBarrier(create_run_directory(Path("member"), "trial")), None

@@ -111,6 +111,7 @@ def open_corpus(
         logger.info("waiting for another process, such as sparsemerge-adapt, to release the corpus in %s", directory)
         lock = file_lock.acquire()
     with lock, contextlib.closing(Corpus(directory / "corpus.sqlite")) as corpus:
+        store_roots(directory, arguments.data, is_training=False)
         exclusions = list_exclusions(arguments) if arguments.scan_only else store_exclusions(arguments)
         scan_contracts(corpus, arguments.data, exclusions, directory / PROBLEMS_FILE_NAME, file_keys)
         yield corpus

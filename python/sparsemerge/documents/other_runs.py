@@ -15,8 +15,10 @@ from sparsemerge.run_directory import EXPERIMENTS_NAME, find_member_directory
 FILE_NAME, FORMAT_VERSION = "data-roots.json", 1
 
 
-def store_roots(run_directory: Path, roots: Roots) -> None:
-    """Precedes the first reading of excluded files."""
+def store_roots(run_directory: Path, roots: Roots, is_training: bool = True) -> None:
+    """Precedes the first reading of excluded files. A scan without training keeps those of an earlier trainer."""
+    if not is_training and (run_directory / FILE_NAME).exists():
+        return
     content = {"format_version": FORMAT_VERSION, "roots": [str(root.absolute()) for root in list_roots(roots)]}
     replace_file(run_directory / FILE_NAME, json.dumps(content).encode())
 
