@@ -194,3 +194,10 @@ def test_failed_download_of_an_excluded_object_stops_the_scan(server, name, bloc
                 context.setattr(method, raise_timeout)
         scan_texts("Litigation", data=[ROOT, "data"])
     assert scan_texts("Litigation", data=[ROOT, "data"]) == PUBLIC | {"Rent", "Term"}
+
+
+def test_excluded_key_that_is_no_path_stops_the_scan_until_it_is_skipped(server):
+    server.objects |= {"contracts/Litigation/a.txt": b"Fee", "contracts/Litigation//secret.txt": SECRET.encode()}
+    with pytest.raises(SparsemergeError, match=r"excluded paths cannot be read.*Litigation//secret\.txt"):
+        scan_texts("Litigation", data=ROOT)
+    assert scan_texts("Litigation", data=ROOT, skip=["secret.txt"]) == {"Rent", "Term"}

@@ -9,8 +9,8 @@ import pytest
 from document_files import create_word_file, format_paragraph
 from test_containers import create_archive
 from test_corpus import list_texts
-from test_excluded_text import SECRET, print_texts
-from test_exclusions import PUBLIC, enter_directory, scan_texts, write_files
+from test_excluded_text import SECRET, generate_secret, print_texts, write_text
+from test_exclusions import PUBLIC, create_link, enter_directory, scan_texts, write_files
 
 from sparsemerge.documents import containers, contracts, sources, tables
 from sparsemerge.documents.corpus import Corpus
@@ -81,6 +81,32 @@ def test_intact_excluded_file_beyond_a_limit_stops_each_scan_until_it_is_skipped
         with pytest.raises(SparsemergeError, match=f"copies of their text would be trained on.*{name}.*--skip"):
             scan_texts("Litigation")
     assert scan_texts("Litigation", skip=[name]) == PUBLIC
+
+
+def test_excluded_link_stops_the_scan_until_its_target_has_been_read():
+    write_text("data/copy.txt", SECRET)
+    write_text("unmounted/a.txt", SECRET)
+    create_link("unmounted/broken.txt", "absent.txt")
+    create_link("data/Litigation", "../share")
+    with pytest.raises(SparsemergeError, match=r"copies of their text would be trained on.*Litigation"):
+        scan_texts("Litigation")
+    for source, target in [("unmounted", "share"), ("share", "unmounted")]:
+        Path(source).rename(target)
+        assert scan_texts("Litigation") == PUBLIC
+
+
+def test_corpus_has_passages_to_train_on_after_an_exclusion_has_withheld_all_but_the_evaluation_set():
+    Path("data/Sales/public.txt").unlink()
+    for index in range(8):
+        write_text(f"data/{index}.txt", generate_secret(index))
+    write_files("data/Litigation/other.txt")
+    scan_texts("Litigation")
+    with contextlib.closing(Corpus(Path("member/corpus.sqlite"))) as corpus:
+        for key in corpus.list_passages(is_held_out=False):
+            write_text(f"data/Litigation/{key}.txt", corpus.get_record(key)["text"])
+        files = Selection(Path("data"), ["Litigation"], Path("member"), is_review=True).iterate_unread_files()
+        assert corpus.withhold_files(Path("data"), ["Litigation"], list(filter(None, files)))
+        assert corpus.list_passages(is_held_out=False)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files share neither bytes nor known text")

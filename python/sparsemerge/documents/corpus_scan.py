@@ -135,6 +135,8 @@ class CorpusScan:
         with self._database:
             is_changed = self._apply_excluded_texts()
         self._erase_from_stopped_runs()
+        if is_changed:  # Only held-out contracts may remain.
+            self._split_new_contracts()
         return is_changed
 
     @contextlib.contextmanager
@@ -154,6 +156,9 @@ class CorpusScan:
             else:  # Grouping compares all contracts, so it waits for the next complete scan.
                 self._database.execute("UPDATE contracts SET unit = group_key WHERE unit IS NULL")
                 self._database.replace_setting("grouping", "")
+        self._split_new_contracts()
+
+    def _split_new_contracts(self) -> None:
         key = self._selection.key
         with share_evaluation_set(self._database, self._selection.directory, compute_key_digest(key)) as stored_rows:
             evaluation_set.split_new_contracts(self._database, key, stored_rows)

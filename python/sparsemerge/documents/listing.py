@@ -157,10 +157,7 @@ class Walker:
                 visited.add(posixpath.join(root.real_path, self._root.name))
             return
         yield root
-        for path in storage.list_invalid_paths(self._root):
-            location = f"{root.path}/{urllib.parse.quote(path.removeprefix(f'{self._root}/'), safe='')}"
-            detail = f"its key, {storage.format_location(path)}, has //, . or ..; rename it"
-            yield Entry(Path(location), location, location, False, problem=Problem(location, "skipped", detail))
+        yield from (self._create_invalid_entry(root, path) for path in storage.list_invalid_paths(self._root))
         is_entered = not root.problem and (visits_all_routes or not root.covers)
         pending, listings = [root] if is_entered else [], dict[int, _Children | OSError]()  # By `id`.
         while pending:
@@ -226,6 +223,17 @@ class Walker:
             yield from filter(
                 None, map_accesses(lambda child: self._create_entry(parent, *child, omitted_paths), batch)
             )
+
+    def _create_invalid_entry(self, root: Entry, path: str) -> Entry:
+        """The object at `path` cannot be read, so an exclusion of its normalized path cannot find its copies."""
+        location = f"{root.path}/{urllib.parse.quote(path.removeprefix(f'{self._root}/'), safe='')}"
+        detail = f"its key, {storage.format_location(path)}, has //, . or ..; rename it"
+        entry = Entry(Path(location), location, location, False, problem=Problem(location, "skipped", detail))
+        steps = map(str, [normalized := Path(os.path.normpath(path)), *normalized.parents])
+        entry.matches.update(*(self.matcher.match_path(step) for step in steps if step.startswith(f"{self._root}/")))
+        if not any(exclusion.is_skip for exclusion in entry.matches) and (covers := entry.matches | root.covers):
+            entry.covers, entry.problem = covers, Problem(location, "unreadable", detail, is_temporary=True)
+        return entry
 
     def _create_entry(
         self, parent: Entry, is_directory: bool, name: str, is_link: bool, omitted_paths: Container[object]

@@ -449,7 +449,12 @@ class Selection:
             has_hard_link = bool(entry.status and entry.status.st_nlink > 1 and not entry.is_directory)
             self.has_covered_links |= has_hard_link or entry.route != entry.real_path
         if entry.covers and entry.problem and entry.problem.kind == "unreadable":
-            self._unread_problems.append(entry.problem)
+            # A matching link can lead to a share that is not mounted, and that no scan has read yet.
+            is_unknown_link = entry.route != entry.real_path and any(
+                identities.compute_path_identity(entry.real_path) not in item.identities for item in entry.matches
+            )
+            is_temporary = entry.problem.is_temporary or is_unknown_link
+            self._unread_problems.append(dataclasses.replace(entry.problem, is_temporary=is_temporary))
         for exclusion in entry.covers if entry.status else ():
             exclusion.identities.add(entry.identity)
             if not entry.is_retained:  # Each snapshot has new paths.
