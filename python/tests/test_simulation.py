@@ -92,6 +92,14 @@ def test_two_machines_train_through_one_cluster(base_directory, contracts_direct
         check_initial_loss(baseline_path, report["initial_loss"] + 0.1)
 
 
+def test_members_in_shifts_leave_and_rejoin_the_roster(base_directory, contracts_directory):
+    flags = ["--members=20", "--rounds=7", "--away=0.5", "--shift-rounds=2", "--local-steps=2", "--no-calibration"]
+    report = json.loads(read_output(start_simulator(base_directory, contracts_directory, *flags)))
+    counts = [point["saved_count"] for point in report["sparse"]["curve"]]
+    assert 6 <= counts[1] <= 10 and 6 <= counts[5] <= 10  # These rounds opened before the members left.
+    assert [counts[index] for index in (0, 2, 3, 4, 6)] == [12, 6, 12, 12, 6]
+
+
 @pytest.mark.parametrize("has_overlap", [True, False])
 def test_arms_on_the_clock_use_their_duration(base_directory, contracts_directory, has_overlap):
     flags = ["--members=6", "--step-seconds=2", "--duration-seconds=800", "--compute-spread=1", "--batch-size=2"]

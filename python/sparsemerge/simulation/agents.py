@@ -1,5 +1,6 @@
 """One real agent process per simulated member."""
 
+import contextlib
 import time
 from pathlib import Path
 
@@ -15,7 +16,7 @@ TASK_TIMEOUT_SECONDS = 1
 
 
 class SimulatedAgent:
-    """Enrolls a member and runs its agent. `task` is the newest task, or None while the member is suspended."""
+    """Enrolls a member and runs its agent. `task` is the newest task, or None while it is suspended or away."""
 
     def __init__(self, member: SimulatedMember, invitation: str, directory: Path, log_directory: Path) -> None:
         self.member = member
@@ -44,6 +45,14 @@ class SimulatedAgent:
                 self.task = task or self.task
             except AgentUnavailableError:
                 time.sleep(POLL_INTERVAL_SECONDS)
+
+    def request_attendance(self, is_away: bool) -> None:
+        """Leaves or rejoins the roster, as a trainer that stops or starts does. Only the cluster's status confirms it."""
+        with contextlib.suppress(AgentUnavailableError):
+            if is_away:
+                self.client.announce_absence()
+            else:  # The member gets a task only in a round that opens afterwards.
+                self.client.get_task(None, "lockstep", "previews", timeout=TASK_TIMEOUT_SECONDS)
 
     def submit_delta(self, task: Task, step_count: int, **fields: float) -> None:
         """Repeats AgentClient.submit_delta, which fails while the cluster is stalled."""

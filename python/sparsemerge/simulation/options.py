@@ -61,6 +61,8 @@ class SimulationOptions:
     hostile: float = define_option(0.0, "fraction of hostile members", 0)
     attack: str = define_option("flip", "behavior of the hostile members", choices=ATTACK_NAMES)
     attack_start_round: int = define_option(1, "first round in which they attack; they are honest before", 1)
+    away: float = define_option(0.0, "fraction of members, all honest, that train in shifts; baselines ignore it", 0)
+    shift_rounds: int = define_option(16, "rounds for which they are away, from round 2, and then present", 2)
 
     canaries: int | None = define_option(None, "measure leakage with this many canary contracts", 20, type=int)
     stand_in_contracts: int | None = define_option(
@@ -114,6 +116,8 @@ class SimulationOptions:
             raise SparsemergeError(f"--cache-directory needs each --data to be a file, but one is {paths[0]}")
         if self.hostile >= 0.5:
             raise SparsemergeError(f"--hostile is {self.hostile}, expected less than 0.5")
+        if self.away > 0.5:
+            raise SparsemergeError(f"--away is {self.away}, expected at most 0.5")
         if not self.step_seconds and (self.duration_seconds or "diloco-overlap" in (self.baseline or [])):
             raise SparsemergeError("--duration-seconds and --baseline diloco-overlap need --step-seconds")
         if self.baseline_only and not self.baseline:

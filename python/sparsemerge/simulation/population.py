@@ -21,10 +21,15 @@ class SimulatedMember:
     speed: float
     step_count: int
     is_hostile: bool
+    shift_rounds: int = 0
 
     @property
     def name(self) -> str:
         return f"member-{self.index:04d}"
+
+    def is_away(self, round_number: int) -> bool:
+        """A member with `shift_rounds` leaves after round 1, which opens only with every member."""
+        return self.shift_rounds > 0 and round_number > 1 and (round_number - 2) // self.shift_rounds % 2 == 0
 
 
 def create_members(options: SimulationOptions, example_count: int) -> list[SimulatedMember]:
@@ -35,7 +40,9 @@ def create_members(options: SimulationOptions, example_count: int) -> list[Simul
     speeds = options.compute_spread ** generator.permutation(exponents)
     if options.slow_large_members:
         speeds[np.argsort(-sizes)] = options.compute_spread**exponents
-    hostile_indices = set(generator.permutation(options.members)[: round(options.hostile * options.members)])
+    role_order = generator.permutation(options.members)
+    hostile_indices = set(role_order[: round(options.hostile * options.members)])
+    shift_indices = set(role_order[::-1][: round(options.away * options.members)])  # The same for any --hostile.
     boundaries = np.round(np.append(0, sizes.cumsum()) / sizes.sum() * example_count).astype(int)
     if np.diff(boundaries).min() < 1:
         raise SparsemergeError(
@@ -50,6 +57,7 @@ def create_members(options: SimulationOptions, example_count: int) -> list[Simul
             speed=float(speeds[index]),
             step_count=max(1, round(speeds[index] * options.local_steps)),
             is_hostile=index in hostile_indices,
+            shift_rounds=options.shift_rounds if index in shift_indices else 0,
         )
         for index in range(options.members)
     ]

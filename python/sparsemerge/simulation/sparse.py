@@ -101,6 +101,7 @@ class _SparseRun:
             version = run["version"]
             if self.cluster and options.duration_seconds:
                 self.cluster.set_remaining_seconds(run, options.duration_seconds - self.clock.elapsed_seconds)
+            self._change_shifts(status)
             fields = self._run_round(run["round"]["descriptor"])
             status = self._wait_for_version(version + 1)
             previous_divergence, divergence = divergence, self._load_version(status)
@@ -124,6 +125,22 @@ class _SparseRun:
                 self._report_evaluations(losses)
         summary = {**curve.summarize_arm(experiment.final_path), **self._sum_over_members()}
         return {**summary, "status": status, "weight_limited_members": sorted(limited_names)}
+
+    def _change_shifts(self, status: dict[str, Any]) -> None:
+        """Members leave in their first round away, and rejoin in their last, to be in the next roster."""
+        version, deadline = status["runs"][-1]["version"], time.monotonic() + VERSION_TIMEOUT_SECONDS
+        members = [member for member in self.experiment.members if member.shift_rounds]
+        expected = {member.name: member.is_away(version + 1) and member.is_away(version + 2) for member in members}
+        while True:
+            actual = {member["name"]: member.get("away", False) for member in status["members"]}
+            if not (names := {name for name in expected if actual[name] != expected[name]}):
+                return
+            if time.monotonic() > deadline:
+                raise SparsemergeError(f"{min(names)} has not changed its shift in {VERSION_TIMEOUT_SECONDS} s")
+            agents = [agent for agent in self.agents if agent.member.name in names]
+            list(self.threads.map(lambda agent: agent.request_attendance(expected[agent.member.name]), agents))
+            time.sleep(POLL_INTERVAL_SECONDS)
+            status = self._wait_for_version(version)
 
     def _run_round(self, descriptor: dict[str, Any]) -> dict[str, Any]:
         """Trains and submits. Returns fields of the curve, whose step sizes are medians over this machine's members."""
@@ -195,22 +212,23 @@ class _SparseRun:
         return status
 
     def _load_version(self, status: dict[str, Any]) -> float:
-        """Waits until every local agent that is not suspended holds the status's version, and copies it to final_path.
+        """Waits until each local agent is suspended, away or holds the status's version, and copies that to final_path.
 
         Before the last version, that is its preview. Returns its divergence from the previous one.
         """
         suspended_names = {member["name"] for member in status["members"] if member["state"] == "suspended"}
+        version = status["runs"][-1]["version"]
 
         def update_task(agent: SimulatedAgent) -> Task | None:
-            if agent.member.name in suspended_names:
+            if agent.member.name in suspended_names or agent.member.is_away(version + 1):
                 agent.task = None
             else:
-                agent.wait_for_task(status["runs"][-1]["version"])
+                agent.wait_for_task(version)
             return agent.task
 
         tasks = filter(None, self.threads.map(update_task, self.agents))
         if (task := next(tasks, None)) is None:
-            raise SparsemergeError(f"all members on {os.uname().nodename} are suspended; use fewer machines")
+            raise SparsemergeError(f"all members on {os.uname().nodename} are suspended or away; use fewer machines")
         path, final_path = Path(task.preview_path or task.version_path), self.experiment.final_path
         divergence = self.experiment.workers.measure_divergence(final_path, path) if task.version else 0.0
         shutil.copyfile(path, final_path)

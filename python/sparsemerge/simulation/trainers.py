@@ -38,7 +38,7 @@ class SimulatedTrainer:
         member, task, options = self.agent.member, self.agent.task, self._options
         assert task is not None
         if arrival_seconds and self._last_round != task.round - 1:
-            arrival_seconds = 0  # A member that was suspended has waited for its task.
+            arrival_seconds = 0  # A member that was suspended or away has waited for its task.
         self._last_round = task.round
 
         schedule = StepSchedule(member.step_count)
