@@ -201,9 +201,15 @@ func TestWaitingForMembersDoesNotUseUpTheDuration(t *testing.T) {
 	}
 	t.Run("half of the members are silent", func(t *testing.T) {
 		c := newRun()
-		for c.run.Round != nil {
+		for range 2 {
 			c.submitUpdates([]uint32{1, 2, 3, 4}, 0)
 			c.publishAtDeadline()
+		}
+		require.Equal(t, 2*roundTime, c.run.TrainedTime)
+		for c.run.Round != nil {
+			c.submitUpdates([]uint32{1, 2, 3, 4}, 0)
+			c.commitTick(c.run.Round.Uploaders.Timeout)
+			c.state.ApplyCommand(c.preparePublication(roundTime))
 		}
 		require.Equal(t, 14*roundTime, c.run.TrainedTime)
 	})

@@ -109,7 +109,11 @@ func TestNoLimitStartsThatASilentMinorityWouldHaveToReplace(t *testing.T) {
 		require.True(t, s.runRound())
 	}
 	s.setSenders(1, 2, 3, 4, 5)
-	require.True(t, s.runRound())
+	for range 3 { // The quorum no longer needs member 5, which has priority in one of three rounds.
+		if s.run.Participants[5].SavedCount == 0 {
+			require.True(t, s.runRound())
+		}
+	}
 	s.renewLimits(1)
 	require.True(t, s.runRound())
 	require.Equal(t, []uint32{1}, s.listLimitedRoster(), "member 5 replaces it")

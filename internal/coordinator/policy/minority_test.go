@@ -1,7 +1,6 @@
 package policy_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
-	"sparsemerge/internal/testbed/knownbug"
 )
 
 // attendance is what a member does for some rounds.
@@ -137,13 +135,23 @@ func TestOneLargeReportEmptiesNoRoundIfHalfNeverReport(t *testing.T) {
 		s.deviations[member+1] = typicalDeviation / 500
 	}
 	s.deviations[9] = typicalDeviation
-	var err error
-	for index := range 6 {
-		if !s.runRound() && index >= 2 {
-			err = fmt.Errorf("round %d is empty", index+1)
-		}
+	for index := range 12 {
+		require.True(t, s.runRound() || index < 2, "round %d is empty", index+1)
 	}
-	knownbug.ExpectFailure(t, "Every second round can be empty", err)
+}
+
+// The partitions of the first phase never change, like LoRA's A while B is 0.
+func TestAPhaseWithoutResidualsDoesNotKeepRoundsEmpty(t *testing.T) {
+	s := newSimulatedRun(t, 1, 6)
+	s.run.Settings.Learning.PartitionPeriod = 2
+	s.openRound()
+	for range 24 {
+		for member := range s.run.Round.Roster {
+			s.deviations[member] = typicalDeviation * float64(s.run.Round.Descriptor.Plan.PartitionPhase)
+		}
+		s.runRound()
+	}
+	require.GreaterOrEqual(t, s.run.TrainedRoundCount, 8)
 }
 
 func TestNoRequestOfAMemberInvalidatesAnOpening(t *testing.T) {
@@ -255,6 +263,86 @@ func TestOnlyALastingAbsenceLowersTheQuorum(t *testing.T) {
 	c.setAttendance(20, attendanceCrashed)
 	c.trainRound(time.Second)
 	require.Equal(t, 16, c.run.Round.Descriptor.PresentCount, "any contact restarts the count")
+}
+
+func TestReadyMembersThatMissTwoDeadlinesLeaveTheQuorumUntilTheySend(t *testing.T) {
+	c := newConsortium(t, 20)
+	c.openRound()
+	for range 3 {
+		c.publishAtDeadline()
+	}
+	senders, silent := c.listRoster()[:11], c.listRoster()[11:]
+	for range 2 {
+		require.Equal(t, 12, c.run.Round.Descriptor.QuorumCount, "an empty round counts against nobody")
+		c.submitUpdates(senders, 0)
+		c.publishAtDeadline()
+	}
+	for range 12 {
+		descriptor := c.run.Round.Descriptor
+		require.Equal(t, []int{20, 11, 7, 6}, []int{descriptor.RosterCount, descriptor.PresentCount, descriptor.QuorumCount, descriptor.MinimumUpdates})
+		c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Present: silent}})
+		c.submitUpdates(senders, 0)
+		c.commitTick(c.run.Round.Uploaders.Timeout)
+		c.state.ApplyCommand(c.preparePublication(time.Second))
+	}
+	for _, member := range senders {
+		require.Greater(t, c.run.Participants[member].LastSavedRound+3, c.run.GetVersion(), "member %d", member)
+	}
+	for range 10 {
+		c.submitUpdates(c.listRoster(), 0)
+		c.commitTick(c.run.Round.Uploaders.Timeout)
+		c.state.ApplyCommand(c.preparePublication(time.Second))
+	}
+	require.Equal(t, 12, c.run.Round.Descriptor.QuorumCount)
+}
+
+func TestASuspendedOrRevokedMemberLeavesTheOpenRound(t *testing.T) {
+	for _, action := range []protocol.MemberAction{protocol.ActionSuspend, protocol.ActionRevoke} {
+		c := newConsortium(t, 10)
+		current := c.openRound()
+		c.submitUpdates([]uint32{1, 2, 3, 4, 5}, 0)
+		for index, name := range []string{"9", "10"} {
+			require.False(t, current.Closed)
+			require.Nil(t, c.state.ApplyCommand(&round.Command{ChangeMember: &round.ChangeMember{Name: name, Action: action}}).Refusal)
+			c.commitTick(current.Uploaders.Timeout + time.Duration(index))
+		}
+		require.True(t, current.Closed, "after %s, 5 are a quorum of the 8 that remain", action)
+	}
+}
+
+func TestOfflineMembersAndNewcomersStayOutOfTheNextRunsQuorum(t *testing.T) {
+	c := newConsortium(t, 12)
+	c.openRound()
+	c.inviteMember("newcomer")
+	c.enrolMember("newcomer")
+	c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Absent: c.listRoster()[6:]}})
+	c.submitUpdates(c.listRoster()[:6], 0)
+	c.publishAtDeadline()
+	c.state.ApplyCommand(&round.Command{ControlRun: &round.ControlRun{Action: protocol.ActionStop}})
+	c.publishAtDeadline()
+	c.run.Evaluation.Result = new(protocol.RunResult)
+	request := protocol.RunRequest{Run: protocol.RunID{1}, Settings: c.run.Settings}
+	require.Nil(t, c.state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: request, ParameterCount: 1 << 20}}).Refusal)
+	next := c.state.GetCurrentRun("")
+	descriptor := c.planRound(next).Next.Descriptor
+	require.Equal(t, []int{13, 6}, []int{descriptor.MemberCount, descriptor.PresentCount})
+	c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Run: next.ID, Present: []uint32{12, 13}}})
+	require.Equal(t, 8, c.planRound(next).Next.Descriptor.PresentCount)
+}
+
+// Each firm demands a minimum of 6, and declines as it enrols. The offer reaches that with the 17th.
+func TestMembersThatDeclineInTurnRaiseTheOfferedMinimum(t *testing.T) {
+	c := newConsortium(t, 0)
+	var minimum int
+	for index := range uint32(17) {
+		require.Less(t, minimum, 6)
+		c.inviteMember(string(rune('A' + index)))
+		c.enrolMember(string(rune('A' + index)))
+		c.setAttendance(index+1, attendanceDeclining)
+		offer := c.state.BuildView("", c.state.Members[0], 0).UnsignedDisclosure
+		minimum = offer.ComputeMinimumUpdates(offer.RosterCount)
+	}
+	require.Equal(t, 6, minimum)
 }
 
 func TestLimitedMembersDoNotCountTowardsTheMinimumWithUnequalWeights(t *testing.T) {

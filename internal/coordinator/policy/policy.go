@@ -66,9 +66,11 @@ func buildRecipeInput(run *round.Run, next *round.Round, weights map[uint32]uint
 	input := recipe.RoundInput{
 		ParameterCount: run.ParameterCount, TrainedRoundCount: run.TrainedRoundCount, TotalRoundCount: max(1, run.GetTotalRoundCount()),
 		Progress: run.GetProgress(), IsPrivate: run.Settings.Privacy.IsRequired(), CoarseRoundCount: run.CoarseRoundCount,
+		EmptyRoundCount: int(run.GetVersion()),
 	}
 	for _, member := range next.Members.ListMembers() {
 		participant := run.Participants[member]
+		input.EmptyRoundCount = min(input.EmptyRoundCount, int(run.GetVersion()-participant.LastSavedRound))
 		report := recipe.Statistics{
 			Weight: weights[member], Reported: participant.SavedCount > 0 || participant.Statistics != round.Statistics{},
 			Magnitude: float64(participant.Statistics.Magnitude), Norm: float64(participant.Statistics.Norm),

@@ -9,9 +9,13 @@ import (
 	"sparsemerge/internal/learning/recipe"
 )
 
-// computeLimit returns the weight that minimumUpdates of the members in contact reach and, after an empty round, their
-// magnitude. The medians' step would leave much smaller updates nearly empty in every round; see
-// journal/bugs-rounds.md. A missing report limits nothing, or the first to report would set the limit.
+// largestStepRatio is the step, over an update's magnitude, at which the update keeps twice the entries of a nearly empty one.
+const largestStepRatio = nearlyEmptyDivisor / 2
+
+// computeLimit returns the weight and the magnitude that minimumUpdates of the members in contact reach. The medians' step
+// would leave much smaller updates nearly empty in every round; see journal/bugs-rounds.md. After a round that has saved, the
+// step may be up to largestStepRatio times that magnitude, or the smallest member of a small run would set it. A missing
+// report limits nothing, or the first to report would set the limit.
 func computeLimit(run *round.Run, next *round.Round, minimumUpdates int) (limit recipe.Statistics) {
 	var weights []uint32
 	var magnitudes []float64
@@ -29,9 +33,9 @@ func computeLimit(run *round.Run, next *round.Round, minimumUpdates int) (limit 
 	if len(weights) < minimumUpdates {
 		return limit
 	}
-	limit.Weight = findLargest(weights, minimumUpdates)
-	if run.LastPublication != nil && run.LastPublication.SavedCount == 0 {
-		limit.Magnitude = findLargest(magnitudes, minimumUpdates)
+	limit.Weight, limit.Magnitude = findLargest(weights, minimumUpdates), findLargest(magnitudes, minimumUpdates)
+	if run.LastPublication == nil || run.LastPublication.SavedCount > 0 {
+		limit.Magnitude *= max(1, largestStepRatio/run.Settings.Learning.StepRatio)
 	}
 	return limit
 }

@@ -13,6 +13,10 @@ import "sparsemerge/internal/format/protocol"
 // makes members absent for a moment, and must not lower the quorum.
 const offlineRoundCount = 3
 
+// silentDeadlineCount is the number of rounds that a member in contact must let reach their deadline to be silent. One such
+// round can be the servers' fault.
+const silentDeadlineCount = 2
+
 // HasMember reports whether member belongs to the run. One that is away, silent or declining does. One that is suspended,
 // has withdrawn for good, has a legacy decline, or has enrolled during the run and not caught up yet does not.
 func (r *Run) HasMember(member *Member) bool {
@@ -45,12 +49,12 @@ func (r *Run) ListRoster(runMembers []uint32) (roster []uint32) {
 	return roster
 }
 
-// ListPresentMembers returns the members of roster that are not offline. It returns the whole roster on the planned clock,
-// if those members cannot reach minimumUpdates, as after an outage, and with a quorum of 100%, which asks for every member.
+// ListPresentMembers returns the members of roster that are neither offline nor silent. It returns the whole roster on the planned
+// clock, if those members cannot reach minimumUpdates, as after an outage, and with a quorum of 100%, which asks for every member.
 func (r *Run) ListPresentMembers(roster []uint32, minimumUpdates int) (present []uint32) {
 	fullWeightCount := 0
 	for _, member := range roster {
-		if r.Participants[member].AbsentRoundCount < offlineRoundCount {
+		if participant := r.Participants[member]; participant.AbsentRoundCount < offlineRoundCount && participant.MissedDeadlineCount < silentDeadlineCount {
 			if present = append(present, member); !r.Screening.State.IsWeightLimited(member) {
 				fullWeightCount++
 			}
@@ -62,12 +66,16 @@ func (r *Run) ListPresentMembers(roster []uint32, minimumUpdates int) (present [
 	return present
 }
 
-// countAbsentRound follows a round that the participant has missed. One that waited until its deadline makes it offline at once.
+// countAbsentRound follows a round that the participant has missed. One that waited until its deadline makes an absent member
+// offline at once. It counts against a member in contact only if it has saved others' updates, which shows that the servers worked.
 func (p *Participant) countAbsentRound(missed *Round) {
-	if p.IsAbsent && missed.Elapsed >= missed.GetDeadline() {
+	switch hasReachedDeadline := missed.Elapsed >= missed.GetDeadline(); {
+	case p.IsAbsent && hasReachedDeadline:
 		p.AbsentRoundCount = offlineRoundCount
-	} else if p.IsAbsent {
+	case p.IsAbsent:
 		p.AbsentRoundCount = min(p.AbsentRoundCount+1, offlineRoundCount)
+	case hasReachedDeadline && len(missed.Saved) > 0:
+		p.MissedDeadlineCount = min(p.MissedDeadlineCount+1, silentDeadlineCount)
 	}
 }
 
@@ -93,7 +101,7 @@ func (s *State) markJoining(member uint32) {
 }
 
 // copyAbsences returns the participants of a run that replaces previous, which may be nil. A stopped agent could not
-// announce its absence again.
+// announce its absence again. Offline members and newcomers that have not caught up are offline until they are ready.
 func copyAbsences(previous *Run) map[uint32]Participant {
 	participants := map[uint32]Participant{}
 	if previous == nil {
@@ -102,6 +110,8 @@ func copyAbsences(previous *Run) map[uint32]Participant {
 	for member, participant := range previous.Participants {
 		if participant.IsAway {
 			participants[member] = Participant{IsAbsent: true, IsWithdrawn: true, IsDeclining: true, IsAway: true, WithdrawalReason: participant.WithdrawalReason}
+		} else if participant.IsJoining || participant.AbsentRoundCount >= offlineRoundCount {
+			participants[member] = Participant{IsAbsent: true, AbsentRoundCount: offlineRoundCount}
 		}
 	}
 	return participants

@@ -95,7 +95,7 @@ func (r *Run) countParticipation(round *Round) {
 		participant.EligibleCount++
 		participant.MissedStreak++
 		if _, isSaved := round.Saved[member]; isSaved {
-			participant.MissedStreak, participant.AbsentRoundCount = 0, 0
+			participant.MissedStreak, participant.AbsentRoundCount, participant.MissedDeadlineCount = 0, 0, 0
 		} else {
 			participant.countAbsentRound(round)
 		}

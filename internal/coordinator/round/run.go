@@ -89,6 +89,9 @@ type Participant struct {
 	IsJoining bool `json:"is_joining,omitzero"`
 	// AbsentRoundCount counts the rounds that the member has missed since it was last ready, up to offlineRoundCount.
 	AbsentRoundCount int `json:"absent_round_count,omitzero"`
+	// MissedDeadlineCount counts the rounds since the member's last saved update that have saved others', and waited for it until
+	// their deadline although it was ready, up to silentDeadlineCount.
+	MissedDeadlineCount int `json:"missed_deadline_count,omitzero"`
 	// IsAbsent is true while the member is out of contact or not ready to train.
 	IsAbsent         bool   `json:"is_absent,omitzero"`
 	IsWithdrawn      bool   `json:"is_withdrawn,omitzero"`

@@ -72,13 +72,15 @@ func (r *Run) cancelWithdrawal(member uint32) {
 	}
 }
 
-// closeWithoutDecliners closes the open round if it has the quorum of the present members that have not left it, or its
-// roster has too few left to save an update. It would otherwise last until its deadline. The minimum is never lowered.
-// Members that are only away may return to the round, so it does not close empty unless another could open.
+// closeWithoutDecliners closes the open round if it has the quorum of the present members that have neither left it nor been
+// suspended or revoked, or its roster has too few left to save an update. It would otherwise last until its deadline. The minimum
+// is never lowered. Members that are only away may return to the round, so it does not close empty unless another could open.
 func (s *State) closeWithoutDecliners(run *Run) {
 	round, remainingCount, presentCount, awayCount := run.Round, 0, 0, 0
 	for member := range round.Roster {
-		if participant := run.Participants[member]; round.HasArrived(member) || (!participant.IsDeclining && !round.Withdrawn.HasMember(member)) {
+		participant, memberState := run.Participants[member], s.GetMember(member).State
+		isRemoved := memberState == protocol.MemberSuspended || memberState == protocol.MemberRevoked
+		if round.HasArrived(member) || (!participant.IsDeclining && !round.Withdrawn.HasMember(member) && !isRemoved) {
 			if remainingCount++; round.Present.HasMember(member) {
 				presentCount++
 			}

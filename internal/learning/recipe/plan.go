@@ -75,6 +75,8 @@ type RoundInput struct {
 	Limit Statistics
 	// CoarseRoundCount counts the rounds since the last trained one that were empty although enough updates arrived.
 	CoarseRoundCount int
+	// EmptyRoundCount counts all rounds since the last one that saved an update of these members.
+	EmptyRoundCount int
 }
 
 // PlanRound returns the plan of the next round. settings must be valid. The step and the bounds derive from the members'
@@ -85,7 +87,10 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 	period := choosePartitionPeriod(settings, state, input)
 	if period > 1 {
 		// One phase is skipped after every second cycle, or a member saved in alternate rounds would never send the others.
-		plan.PartitionPeriod, plan.PartitionPhase = period, (input.TrainedRoundCount+input.TrainedRoundCount/(2*period))%period
+		turn := input.TrainedRoundCount + input.TrainedRoundCount/(2*period)
+		// No step fills a phase whose residuals are all 0. It gets two rounds, because the first can be empty for other reasons.
+		turn += max(0, input.EmptyRoundCount-input.CoarseRoundCount) / 2
+		plan.PartitionPeriod, plan.PartitionPhase = period, turn%period
 	}
 	plan.EntryLimit, plan.ByteLimit = computeUploadLimits(settings, input.ParameterCount, period)
 	setStepSizes(&plan, settings, state, input)
