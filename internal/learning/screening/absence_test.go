@@ -61,6 +61,20 @@ func TestNoMinorityGetsAnHonestMemberLimitedWhoeverLeaves(t *testing.T) {
 	}
 }
 
+// All members send. The first round has the flippers and a few honest members, and with fixed ties every third round does.
+func TestAMinorityThatIsMostOfARoundGetsNoHonestMemberLimited(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
+			t.Parallel()
+			memberCount, honestFactor := []int{20, 11, 25}[seed%3], []float64{0.3, 0.15, 1, 0.1}[seed/3]
+			run := scenario{memberCount, (memberCount - 1) / 2, 24, scaleGradient(-0.3, -0.3), scaleGradient(honestFactor, honestFactor)}
+			for member := range run.runShift(t, seed+1, 1, shift{hasRandomTies: seed%2 == 1}) {
+				require.Less(t, int(member), run.cohortSize)
+			}
+		})
+	}
+}
+
 func TestFlippersAreLimitedWhileAThirdOfTheHonestMembersIsAway(t *testing.T) {
 	t.Parallel()
 	result := scenario{21, 3, 24, getFlippedValue, getHonestValue}.runShift(t, 1, 1, shift{silentCount: 9})

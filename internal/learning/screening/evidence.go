@@ -28,6 +28,9 @@ const (
 	repetitionAllowance, repetitionRange = 0.25, 0.2
 	// restorationRange is the agreement that is full evidence for the end of a weight limit.
 	restorationRange = 5
+	// restorationUpdateCount updates that neither agree, oppose nor repeat take a sum from initialEvidence to evidenceLimit.
+	// Thinned sign flips can look the same, so it is far above the count in which they are detected again.
+	restorationUpdateCount = 64
 	// maximumCredit is the most by which a negative repetition lowers the evidence in one update.
 	maximumCredit = 0.25
 )
@@ -39,7 +42,7 @@ type State struct {
 }
 
 // IsWeightLimited reports whether the updates of member have opposed the others' or repeated themselves. The limit lasts
-// until new updates agree with the others' and do not repeat.
+// until new updates do neither.
 func (s State) IsWeightLimited(member uint32) bool {
 	return s.EvidenceSums[member] > evidenceLimit
 }
@@ -93,7 +96,7 @@ func AccumulateEvidence(state State, scores []Score) State {
 // addEvidence returns a member's sum after the update that has score.
 func addEvidence(sum float64, score Score) float64 {
 	addClamped := func(evidence float64) float64 {
-		return min(sum+evidenceLimit*min(max(evidence, -1), 1)/math.Log2(float64(1+score.SavedCount)), maximumEvidence)
+		return min(sum+computeEvidenceUnit(score)*min(max(evidence, -1), 1), maximumEvidence)
 	}
 	if sum > evidenceLimit {
 		if next := addClamped(computeLimitedEvidence(score, sum > initialEvidence)); next > evidenceLimit {
@@ -110,6 +113,11 @@ func addEvidence(sum float64, score Score) float64 {
 		return initialEvidence
 	}
 	return next
+}
+
+// computeEvidenceUnit returns what full evidence adds to a sum.
+func computeEvidenceUnit(score Score) float64 {
+	return evidenceLimit / math.Log2(float64(1+score.SavedCount))
 }
 
 // computeEvidence returns the evidence of both rules for a weight limit, or against it if negative.
@@ -132,7 +140,9 @@ func computeEvidence(score Score) (opposition, repetition float64) {
 // the levels overshoot a residual of ordinary size, and later updates take them back. That earns a credit.
 func computeLimitedEvidence(score Score, isBelowTenth bool) float64 {
 	const allowance = repetitionAllowance / leastDivisor
-	opposition := -score.Agreement / restorationRange
+	// The drift is lower at first, where few updates move a sum far, and chance would release sign flippers.
+	drift := min(1, float64(score.SavedCount)/restorationUpdateCount) * (initialEvidence - evidenceLimit) / restorationUpdateCount
+	opposition := -score.Agreement/restorationRange - drift/computeEvidenceUnit(score)
 	if isBelowTenth {
 		opposition -= min(max(0, -score.Repetition-allowance)/repetitionRange, maximumCredit)
 	}

@@ -71,7 +71,6 @@ func TestOnlyAConfirmedOppositionStartsALimit(t *testing.T) {
 func TestTheWeightOfALimitedMemberFollowsItsEvidence(t *testing.T) {
 	record := memberRecord{savedCount: 100}.addUpdates(7, opposing)
 	require.EqualValues(t, 100, record.ComputeWeightLimit(0, 1000))
-	require.Equal(t, record.State, record.addUpdates(50, screening.Score{MedianAgreement: 4}).State, "unrelated updates are no evidence")
 
 	record = record.addUpdates(4, opposing)
 	require.EqualValues(t, 10, record.ComputeWeightLimit(0, 1000))
@@ -79,7 +78,17 @@ func TestTheWeightOfALimitedMemberFollowsItsEvidence(t *testing.T) {
 
 	ordinary := screening.Score{MedianAgreement: 4, Repetition: -0.08}
 	require.EqualValues(t, 100, record.addUpdates(15, ordinary).ComputeWeightLimit(0, 1000), "a residual of ordinary size regains a tenth")
-	require.True(t, record.addUpdates(500, ordinary).IsWeightLimited(0), "only an agreement ends the limit")
+	require.True(t, record.addUpdates(500, screening.Score{Agreement: -0.5, MedianAgreement: 4, Repetition: -0.08}).IsWeightLimited(0), "a weak opposition keeps the limit")
+}
+
+func TestALimitEndsAfter64To96UnrelatedUpdates(t *testing.T) {
+	for savedCount, expectedCount := range map[int]int{0: 96, 100: 64, 5000: 64} {
+		for _, unrelated := range []screening.Score{{}, {MedianAgreement: 4, Repetition: -0.2}} {
+			record := memberRecord{screening.State{EvidenceSums: map[uint32]float64{0: 9}}, savedCount}
+			require.True(t, record.addUpdates(expectedCount-1, unrelated).IsWeightLimited(0), "%+v after %d updates", unrelated, savedCount)
+			require.False(t, record.addUpdates(expectedCount+1, unrelated).IsWeightLimited(0), "%+v after %d updates", unrelated, savedCount)
+		}
+	}
 }
 
 func TestRecoveryAfterAnAttackOfAnyLengthTakesAsManyUpdatesAsADetection(t *testing.T) {

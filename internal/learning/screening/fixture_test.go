@@ -53,10 +53,12 @@ type outcome map[uint32][]int
 
 // checkSeeds runs the scenario as one parallel subtest per seed.
 func (s scenario) checkSeeds(t *testing.T, name string, checkOutcome func(t *testing.T, seedIndex int, result outcome)) {
+	// With fixed ties, some members of a large coalition never meet half of the others.
+	order := shift{hasRandomTies: 4*s.cohortSize > s.memberCount}
 	for seedIndex := range seedCount {
 		t.Run(fmt.Sprintf("%s, seed %d", name, seedIndex+1), func(t *testing.T) {
 			t.Parallel()
-			checkOutcome(t, seedIndex, s.runRounds(t, uint64(seedIndex+1), 1))
+			checkOutcome(t, seedIndex, s.runShift(t, uint64(seedIndex+1), 1, order))
 		})
 	}
 }

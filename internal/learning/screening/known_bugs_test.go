@@ -32,18 +32,6 @@ func TestALoneFlipperIsLimitedWhileHalfOfTheMembersAreAway(t *testing.T) {
 	knownbug.ExpectFailure(t, "Sign flippers are not limited while half of the members send nothing", err)
 }
 
-// All members send. The first round has the nine flippers and three honest members.
-func TestAMinorityThatIsMostOfARoundGetsNoHonestMemberLimited(t *testing.T) {
-	t.Parallel()
-	var err error
-	for member := range (scenario{20, 9, 24, scaleGradient(-0.3, -0.3), scaleGradient(0.3, 0.3)}).runRounds(t, 1, 1) {
-		if member >= 9 {
-			err = fmt.Errorf("honest member %d was limited", member)
-		}
-	}
-	knownbug.ExpectFailure(t, honestLimitIssue, err)
-}
-
 func TestNoMemberWithUnrelatedDataIsLimitedIn5000Rounds(t *testing.T) {
 	t.Parallel()
 	var err error

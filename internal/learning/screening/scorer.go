@@ -78,7 +78,7 @@ type Score struct {
 	// Repetition is the cosine with the member's previous update in the same partitions, minus that of the median member
 	// if that is positive. It is 0 without a previous update.
 	Repetition float64
-	// IsOppositionUnconfirmed is true if members send nothing, and those that the update opposes can be a minority of the run.
+	// IsOppositionUnconfirmed is true if the members that the update opposes can be a minority of the run.
 	IsOppositionUnconfirmed bool
 }
 
@@ -149,7 +149,7 @@ func (s *Scorer) ScoreRound(state State, updates []Update, population Population
 		}
 		unit = max(unit, history.samplingError)
 		score.Agreement, score.MedianAgreement = history.medianZScore/unit, medianAgreement/unit
-		score.IsOppositionUnconfirmed = len(population.Senders) < population.MemberCount && !history.opposesMajority(agreeingSenders, population)
+		score.IsOppositionUnconfirmed = !history.opposesMajority(agreeingSenders, population)
 		if score.Repetition -= max(0, medianCosine); math.IsNaN(score.Repetition) {
 			score.Repetition = 0
 		}

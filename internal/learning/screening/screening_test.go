@@ -40,7 +40,7 @@ func TestSignFlippersAreLimitedAndNeverRegainTheirWeight(t *testing.T) {
 		"1 of 4":           {scenario{4, 1, 70, getFlippedValue, getHonestValue}, [seedCount]int{8, 8, 8}},
 		"1 of 5":           {scenario{5, 1, 70, getFlippedValue, getHonestValue}, [seedCount]int{8, 8, 8}},
 		"1 of 5, inflated": {scenario{5, 1, 70, getInflatedValue, getHonestValue}, [seedCount]int{8, 8, 8}},
-		"2 of 5":           {scenario{5, 2, 70, getFlippedValue, getHonestValue}, [seedCount]int{12, 12, 12}},
+		"2 of 5":           {scenario{5, 2, 70, getFlippedValue, getHonestValue}, [seedCount]int{12, 12, 13}},
 	} {
 		test.checkSeeds(t, name, func(t *testing.T, seedIndex int, result outcome) {
 			test.requireLastingLimits(t, result, test.lastRounds[seedIndex])
@@ -112,6 +112,24 @@ func TestMemberRecoversWithin50RoundsOfALongAttack(t *testing.T) {
 	}
 }
 
+// Member 0 opposes the others for six rounds, and no two members agree afterwards.
+func TestALimitEndsAlthoughUpdatesHaveNothingInCommon(t *testing.T) {
+	t.Parallel()
+	endAgreement := func(getValue behavior) behavior {
+		return func(c components) float64 {
+			if c.round > 6 {
+				return c.own
+			}
+			return getValue(c)
+		}
+	}
+	for seed := range uint64(seedCount) {
+		limitedRounds := scenario{8, 1, 240, endAgreement(getFlippedValue), endAgreement(getHonestValue)}.runRounds(t, seed+1, protocol.DefaultDecay)[0]
+		require.Contains(t, limitedRounds, 6)
+		require.Less(t, slices.Max(limitedRounds), 200, "seed %d", seed+1)
+	}
+}
+
 // createUpdate returns an update with the given level at the first 400 indices of stripe, negated at the first negatedCount.
 func createUpdate(t *testing.T, p *codec.Partitioning, member uint32, stripe int, level int32, negatedCount int) testUpdate {
 	entries := codec.Entries{Levels: append(slices.Repeat([]int32{-level}, negatedCount), slices.Repeat([]int32{level}, 400-negatedCount)...)}
@@ -135,7 +153,7 @@ func TestAgreementDependsOnlyOnSignsAndOnMostOtherUpdates(t *testing.T) {
 	const agreement = 20 / (1.25 / 2) // The z-score of 400 equal signs, over the standard error of a median of 4.
 	expected := []screening.Score{{Member: 0, SavedCount: 1, Agreement: -agreement, MedianAgreement: agreement}}
 	for member := uint32(1); member <= 4; member++ {
-		expected = append(expected, screening.Score{Member: member, SavedCount: 1, Agreement: agreement, MedianAgreement: agreement})
+		expected = append(expected, screening.Score{Member: member, SavedCount: 1, Agreement: agreement, MedianAgreement: agreement, IsOppositionUnconfirmed: true})
 	}
 	require.ElementsMatch(t, expected, scores)
 }
