@@ -16,7 +16,7 @@ The table counts limited members in the package's fixture, with random ties and 
 | 9, 7, 4 | 0.2, -1 | of 42 honest | 7 | 0 | 0 | 0 |
 
 **Wrong guesses.** The noise of the signs was the smaller cause. Counting agreeing senders without requiring a comparison restored the detection, but limited honest members that had met only the flippers.
-Confirming oppositions also while all members send delayed the detection of 3 of 30 by a round, and missed 2 of 8 flippers of 30. It would have kept 9 of 20 from getting honest members limited, which remains an expected failure.
+Confirming oppositions also while all members send delayed the detection of 3 of 30 by a round, and missed 2 of 8 flippers of 30. That was [an artifact of the fixture](bug-minority-of-the-run-limits-honest-members.md), and it is now the rule.
 
 **Cost.** Near the limit of detection, a run with absent members still limits fewer flippers than 0.6.0 did. The finder's case, on real servers, is at that limit: 0.6.0 limited the flippers in 6 of 13 runs, and this rule in 2 of 11.
 Counting an unconfirmed first update in full gave 4 of 12. That is no clear gain, and would leave honest members of a hostile shift one update from a limit, so it was not kept.

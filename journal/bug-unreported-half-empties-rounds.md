@@ -9,7 +9,8 @@ Smaller residuals left rounds empty, and larger ones were clipped. 0.6.0 followe
 
 **Wrong guess.** The first fix also followed larger reports, which [let a minority widen the bounds](bug-minority-alone-sets-step.md). Nine honest members that train alone from the start send the same as nine hostile ones, so their large updates stay clipped.
 
-**Left.** While half have not reported, one report near the estimate, or a present member without one, still pins the step. Rounds that are empty for that reason are followed by a finer one (`TestOneLargeReportEmptiesNoRoundIfHalfNeverReport`, an expected failure).
-Applying that correction in every round would make the smallest member set the step of a run with four members.
+**A second cause.** While half had not reported, one report near the estimate still pinned the step. The correction applied only after an empty round, so every second round was empty.
+Applying it in every round would make the smallest member set the step of a run with four members. It now always applies, but after a saved round it allows a step of ten times the magnitude that `minimum_updates` members reach.
+That leaves their updates twice the entries that they need, and changes no other run.
 
-**Test.** `TestTheBoundsFollowThePresentMembersOnlyDownwardsIfTheOthersNeverReport`.
+**Tests.** `TestTheBoundsFollowThePresentMembersOnlyDownwardsIfTheOthersNeverReport`, `TestOneLargeReportEmptiesNoRoundIfHalfNeverReport`.

@@ -33,7 +33,7 @@ A model is identified by its name and, if the first run had one, its revision. A
 
 - An operator who lowers `minimum_updates` for a small consortium after the trainers have started needs one line from each member.
 - If every firm demands more than the derived minimum of those that have joined so far, each declines in turn and the roster never grows.
-  The operator sees their reasons, and sets `minimum_updates`.
+  The operator sees their reasons, and sets `minimum_updates`. Since [decliners count](two-sets-of-members.md), the offer grows anyway: `TestMembersThatDeclineInTurnRaiseTheOfferedMinimum`.
 - A firm whose first run is a loose trial has loose defaults, and so has a new directory after a lost disk.
 
 ## Mistakes

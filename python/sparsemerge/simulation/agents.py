@@ -47,7 +47,7 @@ class SimulatedAgent:
                 time.sleep(POLL_INTERVAL_SECONDS)
 
     def request_attendance(self, is_away: bool) -> None:
-        """Leaves or rejoins the roster, as a trainer that stops or starts does. Only the cluster's status confirms it."""
+        """Leaves or rejoins the roster, as a trainer that stops or starts does. The cluster's status confirms it."""
         with contextlib.suppress(AgentUnavailableError):
             if is_away:
                 self.client.announce_absence()
