@@ -178,7 +178,7 @@ func (c queuedConnection) Write(content []byte) (int, error) {
 
 func TestHeartbeatsCrossASaturatedLinkWithinTheElectionTimeout(t *testing.T) {
 	measureDelay := func(actualMbit float64) (longest time.Duration) {
-		synctest.Test(t, func(t *testing.T) {
+		synctest.Test(t, func(*testing.T) {
 			pacer, link, startTime := NewPacer(8), rate.NewLimiter(rate.Limit(actualMbit*bytesPerMegabit), pacedWriteSize), time.Now()
 			var delays []time.Duration
 			var writers sync.WaitGroup

@@ -300,6 +300,8 @@ func (c *Core) sendRaft(message *raftpb.Message) {
 	case message.GetTo() == c.config.ID:
 		c.stepRaft(message)
 		return
+	case message.GetType() == raftpb.MsgApp && !c.admitAppend(message):
+		return
 	case message.GetType() == raftpb.MsgSnap:
 		c.startSnapshotTransfer(message)
 	case message.GetType() == raftpb.MsgVoteResp && !message.GetReject():

@@ -58,6 +58,34 @@ type holdingState struct {
 	offer     *heldOffer
 	fetching  map[digest.Digest]bool
 	transfers map[uint64]*snapshotTransfer
+	// sentAppends has the last MsgApp with entries to each follower.
+	sentAppends map[uint64]sentAppend
+}
+
+type sentAppend struct {
+	term, index uint64
+	// repetitionTick is when the same message may be sent again.
+	repetitionTick int
+}
+
+// admitAppend limits the repetitions of a MsgApp to snapshotBytesPerTick. Raft repeats a probe that a follower holds with every
+// heartbeat, and every read causes one. They would take the link from the blobs for which that follower waits.
+func (c *Core) admitAppend(message *raftpb.Message) bool {
+	last, size := c.holding.sentAppends[message.GetTo()], 0
+	for _, entry := range message.GetEntries() {
+		size += len(entry.GetData())
+	}
+	if size == 0 {
+		return true
+	}
+	if last.term == message.GetTerm() && last.index == message.GetIndex() && c.tickCount < last.repetitionTick {
+		return false
+	}
+	if c.holding.sentAppends == nil {
+		c.holding.sentAppends = map[uint64]sentAppend{}
+	}
+	c.holding.sentAppends[message.GetTo()] = sentAppend{message.GetTerm(), message.GetIndex(), c.tickCount + size/snapshotBytesPerTick}
+	return true
 }
 
 func (c *Core) newHold(fetches []Fetch) hold {
