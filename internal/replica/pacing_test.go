@@ -2,8 +2,8 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"io"
-	"net"
 	"testing"
 	"time"
 
@@ -14,7 +14,7 @@ import (
 
 func TestLogDoesNotWaitForThePacersTurns(t *testing.T) {
 	t.Parallel()
-	const debtTime, linkMbit = 20 * time.Second, 8
+	const debtTime, linkMbit = 20 * time.Second, 2
 	cluster := newPacedTestCluster(t, 3, tcp.NewPacer(linkMbit))
 	cluster.startAll()
 	_, followers := cluster.findRoles()
@@ -22,18 +22,21 @@ func TestLogDoesNotWaitForThePacersTurns(t *testing.T) {
 	listener, err := tcp.Listen(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	go func(listener net.Listener) {
-		if connection, err := listener.Accept(); err == nil {
-			_, _ = io.Copy(io.Discard, connection)
-			_ = connection.Close()
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			go func() {
+				_, _ = io.Copy(io.Discard, connection)
+				_ = connection.Close()
+			}()
 		}
-	}(listener)
-	bulk, err := cluster.pacer.Dial(t.Context(), "tcp", listener.Addr().String())
-	require.NoError(t, err)
-	defer bulk.Close()
-	tcp.GrantPriority(bulk) // Its bytes then make every turn as late as very many transfers would.
-	_, err = bulk.Write(make([]byte, int(debtTime.Seconds())*linkMbit*125_000))
-	require.NoError(t, err)
+	}()
+	const writeSize = 8000 // A connection's first write of this size counts without waiting.
+	for range int(debtTime.Seconds()) * linkMbit * 125_000 / writeSize {
+		bulk, err := cluster.pacer.Dial(t.Context(), "tcp", listener.Addr().String())
+		require.NoError(t, err)
+		_, err = bulk.Write(make([]byte, writeSize))
+		require.NoError(t, errors.Join(err, bulk.Close()))
+	}
 
 	ctx, cancel := context.WithTimeout(t.Context(), debtTime*3/4)
 	defer cancel()

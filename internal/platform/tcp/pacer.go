@@ -26,15 +26,17 @@ const (
 	memberDebtTime = 100 * time.Millisecond
 	// handshakeShare of the paced rate is the most that is counted for clients that are not identified yet.
 	handshakeShare = 0.25
+	// priorityShare of the paced rate is the most that writes with priority take, so the others never wait without a bound.
+	priorityShare = 0.75
 )
 
 // Pacer keeps all that a server sends below the speed of its link, so that no queue in the network delays or drops small
 // messages. Connections take turns with their large writes. A small write counts, but does not wait. See journal/pacing.md.
 // A nil Pacer limits nothing.
 type Pacer struct {
-	limiter, handshakeLimiter *rate.Limiter
-	seed                      maphash.Seed
-	memberAccounts            [memberAccountCount]memberAccount
+	limiter, handshakeLimiter, priorityLimiter *rate.Limiter
+	seed                                       maphash.Seed
+	memberAccounts                             [memberAccountCount]memberAccount
 	// memberDebtSize is the size of memberTurns, and bounds allMembersAdvance.
 	memberDebtSize    int
 	memberTurns       *semaphore.Weighted
@@ -59,6 +61,7 @@ func NewPacer(linkMbit float64) *Pacer {
 		memberDebtSize: memberDebtSize, memberTurns: semaphore.NewWeighted(int64(memberDebtSize)),
 		limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burst), seed: maphash.MakeSeed(),
 		handshakeLimiter: rate.NewLimiter(rate.Limit(handshakeShare*bytesPerSecond), burst),
+		priorityLimiter:  rate.NewLimiter(rate.Limit(priorityShare*bytesPerSecond), burst),
 	}
 	for index := range pacer.memberAccounts {
 		pacer.memberAccounts[index].waitingSlot = make(chan struct{}, 1)
@@ -99,8 +102,8 @@ type pacedConnection struct {
 	pacer                       *Pacer
 	hasPriority, isUnidentified atomic.Bool
 	// member is nil unless the peer is a member.
-	member  atomic.Pointer[memberAccount]
-	advance advanceCounter
+	member                   atomic.Pointer[memberAccount]
+	advance, priorityAdvance advanceCounter
 }
 
 // advanceCounter counts the bytes from a write whose turn is at turnTime on.
@@ -131,8 +134,13 @@ func (c *pacedConnection) waitForTurn(count int) {
 		if c.pacer.handshakeLimiter.AllowN(time.Now(), count) {
 			limiter.ReserveN(time.Now(), count)
 		}
-	case c.hasPriority.Load(),
-		c.advance.addBytes(limiter, count) < pacedWriteSize/2 && (member == nil || c.pacer.admitAdvance(member, count)):
+	case c.hasPriority.Load():
+		isSmall := c.priorityAdvance.addBytes(c.pacer.priorityLimiter, count) < pacedWriteSize/2
+		if delay := c.pacer.priorityLimiter.ReserveN(time.Now(), count).Delay(); !isSmall {
+			time.Sleep(delay)
+		}
+		limiter.ReserveN(time.Now(), count)
+	case c.advance.addBytes(limiter, count) < pacedWriteSize/2 && (member == nil || c.pacer.admitAdvance(member, count)):
 		limiter.ReserveN(time.Now(), count)
 	default:
 		if member != nil {
@@ -171,7 +179,7 @@ func IdentifyClient(connection net.Conn, memberKey []byte) {
 	}
 }
 
-// GrantPriority lets all writes of connection pass like small ones, until revoke is called.
+// GrantPriority lets the writes of connection take turns only with others that have priority, until revoke is called.
 func GrantPriority(connection net.Conn) (revoke func()) {
 	paced := findPacedConnection(connection)
 	if paced == nil {

@@ -61,16 +61,32 @@ func TestLargeWritesStayBelowTheLinkAndSmallOnesDoNotWait(t *testing.T) {
 	}
 }
 
-func TestWritesWithPriorityCountButDoNotWait(t *testing.T) {
+func TestWritesWithPriorityAndOthersDoNotStarveEachOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		connection, err := NewPacer(8).paceConnection(countingConnection{byteCount: new(atomic.Int64)}, nil)
-		require.NoError(t, err)
-		startTime, revoke := time.Now(), GrantPriority(tls.Client(connection, nil))
-		_, _ = connection.Write(make([]byte, 900_000))
-		require.Zero(t, time.Since(startTime))
-		revoke()
-		_, _ = connection.Write(make([]byte, 900_000))
-		require.InDelta(t, 2, time.Since(startTime).Seconds(), 0.05)
+		const seconds = 10
+		pacer, startTime := NewPacer(8), time.Now()
+		var byteCounts [2]atomic.Int64
+		connect := func(hasPriority bool) net.Conn {
+			connection, _ := pacer.paceConnection(countingConnection{byteCount: &byteCounts[map[bool]int{true: 1}[hasPriority]]}, nil)
+			if revoke := GrantPriority(tls.Client(connection, nil)); !hasPriority {
+				revoke()
+			}
+			return connection
+		}
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		for index := range 12 {
+			writers.Go(func() {
+				for connection := connect(index < 2); time.Since(startTime) < seconds*time.Second; time.Sleep(time.Millisecond) {
+					_, _ = connection.Write(make([]byte, pacedWriteSize))
+				}
+			})
+		}
+		time.Sleep(seconds * time.Second)
+		_, _ = connect(true).Write(make([]byte, 200))
+		require.Equal(t, seconds*time.Second, time.Since(startTime), "heartbeat")
+		require.InEpsilon(t, (1-priorityShare)*900_000, byteCounts[0].Load()/seconds, 0.25)
+		require.InEpsilon(t, priorityShare*900_000, byteCounts[1].Load()/seconds, 0.05)
 	})
 }
 
