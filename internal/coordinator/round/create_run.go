@@ -73,7 +73,8 @@ func (c *CreateRun) computeDecision(s *State, _ *Command) (decision, error) {
 			s.Audit.Activity = Activity{}
 		}
 		run := &Run{
-			ID: c.Request.Run, Name: c.Request.Name, Experiment: c.Request.GetExperiment(), Members: members, Settings: c.Request.Settings,
+			IsMasked: members != nil,
+			ID:       c.Request.Run, Name: c.Request.Name, Experiment: c.Request.GetExperiment(), Members: members, Settings: c.Request.Settings,
 			ParameterCount: c.ParameterCount, Specification: c.Request.Specification, Recipe: c.Recipe,
 			CoordinateMap: c.CoordinateMap, CoordinateMapSize: c.CoordinateMapSize,
 			Manifests:    []digest.Digest{c.Manifest},

@@ -29,7 +29,7 @@ func (s *State) ListLastManifests() (manifests []protocol.ManifestReference) {
 		if slices.ContainsFunc(s.KeyEpochs, func(epoch KeyEpoch) bool { stated, _ := epoch.FindLastManifest(run.ID); return stated == last }) {
 			continue
 		}
-		if run.Members != nil {
+		if run.IsMasked {
 			last = protocol.MaskReference(last, s.GetKeyEpoch().Key)
 		}
 		manifests = append(manifests, last)

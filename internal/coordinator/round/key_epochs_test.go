@@ -72,8 +72,11 @@ func TestRotationIsDueFromTheRevocationOfACoordinatorUntilALaterEpoch(t *testing
 }
 
 func TestKeyEpochShowsARestrictedRunOnlyToThoseWhoKnowItsID(t *testing.T) {
-	state, run := createClosedRound()
-	run.Members = round.MemberSet{1}
+	state := round.NewState()
+	require.Nil(t, state.ApplyCommand(&round.Command{Invite: &round.Invite{Invitations: []protocol.InvitationRequest{{Name: "firm", ContractCount: 1, TokenDigest: digest.Digest{1}}}}}).Refusal)
+	request := protocol.RunRequest{Run: protocol.RunID{1}, Settings: protocol.RunSettings{Rounds: 10}, Members: []string{"firm"}}
+	require.Nil(t, state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: request, Manifest: digest.Digest{1}}}).Refusal)
+	run := state.GetCurrentRun("")
 	var listed []protocol.ManifestReference
 	for _, keyName := range []string{"first", "second"} {
 		expected := protocol.ManifestReference{Run: run.ID, Version: run.GetVersion(), Digest: run.GetLastManifest()}
@@ -93,4 +96,10 @@ func TestKeyEpochShowsARestrictedRunOnlyToThoseWhoKnowItsID(t *testing.T) {
 		}
 		listed, run.Manifests = append(listed, masked), append(run.Manifests, digest.Digest{2})
 	}
+}
+
+func TestRestrictedRunOfAnEarlierReleaseIsNotMasked(t *testing.T) {
+	state, run := createClosedRound()
+	run.Members = round.MemberSet{1} // The conversion keeps this field, and knows no IsMasked.
+	require.Equal(t, []protocol.ManifestReference{{Run: run.ID, Digest: run.GetLastManifest()}}, state.ListLastManifests())
 }

@@ -19,6 +19,8 @@ type Run struct {
 	Experiment string `json:"experiment,omitzero"`
 	// Members are those that may take part and download. It is nil for all members, also those who join later.
 	Members MemberSet `json:"members,omitempty"`
+	// IsMasked hides the run in key epochs. A run from before release 0.7.0 is not, because its members may be unable to unmask it.
+	IsMasked bool `json:"is_masked,omitzero"`
 	// IsArchived is true once the run is replaced. It then keeps only its manifests, its result, and its last and best versions.
 	IsArchived bool `json:"is_archived,omitzero"`
 	// CoordinateMap is the blob that the specification names, or zero.
