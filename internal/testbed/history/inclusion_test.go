@@ -97,6 +97,50 @@ func TestCheckerCountsSavedMembersForSafety(t *testing.T) {
 	}
 }
 
+func TestCheckerComparesTheMemberCountWithTheRosterAndTheMinimum(t *testing.T) {
+	for name, test := range map[string]struct {
+		memberCount, minimumUpdates int
+		expected                    []Guarantee
+	}{
+		"correct":                       {testMemberCount, 3, nil},
+		"member_count below the roster": {testMemberCount - 1, 3, []Guarantee{RoundClose}},
+		"minimum_updates too low":       {testMemberCount, 2, []Guarantee{MinimumUpdates}},
+	} {
+		h := newTestHistory(t)
+		h.config.MinimumUpdates = 3
+		descriptor := h.getRound(1).descriptor
+		descriptor.MemberCount, descriptor.MinimumUpdates = test.memberCount, test.minimumUpdates
+		h.publishUpdates(h.saveUpdates(1, 2, 3)...)
+		require.Equal(t, test.expected, h.listViolatedGuarantees(), name)
+	}
+}
+
+func TestCheckerLowersTheQuorumOnlyForMembersThatLeftUnsaved(t *testing.T) {
+	for name, test := range map[string]struct {
+		presentCount  int
+		absent, saved []uint32
+		expected      []Guarantee
+	}{
+		"quorum of the others":                 {5, []uint32{4, 5}, []uint32{1, 2}, nil},
+		"below the quorum of the others":       {5, []uint32{5}, []uint32{1, 2}, []Guarantee{RoundClose}},
+		"saved members left afterwards":        {5, []uint32{1, 2}, []uint32{1, 2}, []Guarantee{RoundClose}},
+		"empty with too few others":            {5, []uint32{2, 3, 4, 5}, nil, nil},
+		"empty with enough others":             {5, []uint32{3, 4, 5}, nil, []Guarantee{RoundClose}},
+		"empty with enough others not present": {3, []uint32{3, 4, 5}, nil, []Guarantee{RoundClose}},
+	} {
+		h := newTestHistory(t)
+		h.config.MinimumUpdates = 2
+		descriptor := h.getRound(1).descriptor
+		descriptor.PresentCount, descriptor.QuorumCount = test.presentCount, (3*test.presentCount+4)/5
+		h.lastDeadlineRound = 1 // Any member may be offline.
+		for _, member := range test.absent {
+			h.RecordAbsence(member)
+		}
+		h.publishUpdates(h.saveUpdates(test.saved...)...)
+		require.Equal(t, test.expected, h.listViolatedGuarantees(), name)
+	}
+}
+
 func TestCheckerAcceptsOnlyTheDocumentedWeights(t *testing.T) {
 	limit, restore := protocol.EventWeightLimited, protocol.EventWeightRestored
 	// One round with full weights follows each event but the last. Member 1 has weight in the round after the last event.

@@ -168,6 +168,18 @@ func (c *Checker) countSavedMembers() (count int) {
 	return count
 }
 
+// checkMemberCount verifies member_count, and the minimum_updates that derives from it. It requires c.mutex.
+func (c *Checker) checkMemberCount(descriptor *protocol.Descriptor) {
+	memberCount := cmp.Or(descriptor.MemberCount, descriptor.RosterCount)
+	if least := max(c.countSavedMembers(), descriptor.RosterCount); memberCount < least || memberCount > len(c.members) {
+		c.addViolation(RoundClose, "round %d counts %d members, expected from the %d that are in its roster or were ever saved to the %d that are registered",
+			descriptor.Round, memberCount, least, len(c.members))
+	}
+	if expected := c.computeMinimumUpdates(descriptor); descriptor.MemberCount > 0 && max(1, descriptor.MinimumUpdates) != expected {
+		c.addViolation(MinimumUpdates, "round %d has minimum_updates %d for %d members, expected %d", descriptor.Round, descriptor.MinimumUpdates, memberCount, expected)
+	}
+}
+
 // checkRoundClose verifies that the round closed at its quorum or at its deadline. It requires c.mutex.
 func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 	round, savedCount := manifest.Version, len(manifest.Updates)
@@ -184,11 +196,7 @@ func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 	if descriptor.Plan != manifest.Plan {
 		c.addViolation(WeightedSum, "version %d has plan %+v, but its descriptor had %+v", round, manifest.Plan, descriptor.Plan)
 	}
-	memberCount := max(descriptor.MemberCount, descriptor.RosterCount)
-	if least := c.countSavedMembers(); memberCount < least || memberCount > len(c.members) {
-		c.addViolation(RoundClose, "round %d counts %d members, expected from the %d that were ever saved to the %d that are registered",
-			round, memberCount, least, len(c.members))
-	}
+	c.checkMemberCount(descriptor)
 	presentCount := cmp.Or(descriptor.PresentCount, descriptor.RosterCount)
 	if least := recentCount - (len(c.members) - descriptor.RosterCount); presentCount < least || presentCount > descriptor.RosterCount {
 		c.addViolation(RoundClose, "round %d counts %d members as present, expected from the %d that cannot be offline to its roster of %d",
@@ -201,10 +209,11 @@ func (c *Checker) checkRoundClose(manifest protocol.Manifest) {
 	quorumCount := descriptor.QuorumCount
 	maps.DeleteFunc(record.absentMembers, func(member uint32, _ bool) bool {
 		isInRoster, hasRead := record.readers[member]
-		return hasRead && !isInRoster // RosterCount already lacks it.
+		_, isSaved := manifest.FindUpdate(member)
+		return isSaved || (hasRead && !isInRoster) // A saved member counts for the quorum, and RosterCount already lacks the other.
 	})
 	if absentCount := len(record.absentMembers); absentCount > 0 {
-		quorumCount = ((presentCount-absentCount)*c.config.QuorumPercent + 99) / 100
+		quorumCount = max(1, ((presentCount-absentCount)*c.config.QuorumPercent+99)/100)
 		if savedCount == 0 && descriptor.RosterCount-absentCount < c.computeMinimumUpdates(descriptor) { // The next shift needs a new roster.
 			quorumCount = 0
 		}
