@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -98,16 +99,17 @@ func TestFollowersRelayALargeBlobAndSurviveAFailingRelay(t *testing.T) {
 			leader, followers := cluster.findRoles()
 			var hasRelayed atomic.Bool
 			cluster.replicas[followers[0]].beforeBulkWrite.Store(new(func() error { hasRelayed.Store(true); return writeRange(t.Context()) }))
-			var names []digest.Digest
-			for !hasRelayed.Load() { // A follower asks no relay to which it is not connected yet, or that was late before.
-				require.Less(t, len(names), 10, "expected a follower to relay one of the blobs")
-				large := newRandomBlob(17 << 20)
-				require.NoError(t, cluster.submitBlob(leader, large))
-				names = append(names, large.Digest)
-				for _, id := range followers {
-					cluster.requireReplicated(id, names)
-				}
+			large := newRandomBlob(17 << 20)
+			for id := range cluster.replicas { // A follower asks no relay to which it is not connected yet.
+				cluster.waitForStatus(id, func(status Status) bool {
+					return !slices.ContainsFunc(status.Voters, func(voter Voter) bool { return !voter.Reachable })
+				})
 			}
+			require.NoError(t, cluster.submitBlob(leader, large))
+			for _, id := range followers {
+				cluster.requireReplicated(id, []digest.Digest{large.Digest})
+			}
+			require.Eventually(t, hasRelayed.Load, testTimeout, time.Millisecond)
 		})
 	}
 }

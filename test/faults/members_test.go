@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -96,6 +97,28 @@ func TestMemberReportsOldAndEmptyDisk(t *testing.T) {
 
 	stop()
 	require.Equal(t, 2, f.requireNoViolation().Counts["declared_residual_losses"])
+}
+
+// The history checks the decay of each update without a delta, which the other tests' short steps rarely cause.
+func TestAgentsAreSavedFromTheirResidualsAcrossARestart(t *testing.T) {
+	const updateCount = 3
+	f := startFixture(t, getAsynchronousOptions(10))
+	stop := f.startRounds()
+	for index, agent := range f.Testbed.Agents {
+		f.waitForSavedUpdate(agent)
+		resume := sync.OnceFunc(f.Trainers[index].PauseTraining())
+		defer resume()
+		for range updateCount {
+			f.waitForSavedUpdate(agent)
+		}
+		require.NoError(t, faults.KillTargets(agent)())
+		for range updateCount {
+			f.waitForSavedUpdate(agent)
+		}
+		resume()
+	}
+	stop()
+	require.Zero(t, f.requireNoViolation().Counts["declared_residual_losses"])
 }
 
 func TestInvalidInputIsRefusedWhileRoundsCloseOnTime(t *testing.T) {
