@@ -81,6 +81,8 @@ type testReplica struct {
 	isolation sync.RWMutex
 	// receivedBytes counts the blob content in the responses to the replica, except those that failed and must be repeated.
 	receivedBytes atomic.Int64
+	// openOfferCount counts the replica's offers that have no response yet.
+	openOfferCount atomic.Int64
 	// beforeBulkWrite, unless nil, precedes each write of at least bulkWriteSize bytes, which only blobs cause.
 	beforeBulkWrite atomic.Pointer[func() error]
 }
@@ -313,6 +315,10 @@ type countingTransport struct {
 }
 
 func (t countingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.HasPrefix(request.URL.Path, "/v1/raft/offers/") {
+		t.replica.openOfferCount.Add(1)
+		defer t.replica.openOfferCount.Add(-1)
+	}
 	response, err := t.closableTransport.RoundTrip(request)
 	if err == nil && response.StatusCode == http.StatusOK && strings.HasPrefix(request.URL.Path, "/v1/raft/blobs/") {
 		t.replica.receivedBytes.Add(response.ContentLength)

@@ -30,7 +30,13 @@ func TestConcurrentSubmitsReachEveryReplicaOnce(t *testing.T) {
 				names = append(names, submitted.Digest)
 				submits.Go(func() error { return cluster.submitBlob(index%voterCount+1, submitted) })
 			}
+			// A replica correctly deletes an offered blob whose entry takes longer than collectionGracePeriod, and fetches it again.
+			for id := range cluster.replicas {
+				store := cluster.getNode(id).GetStore()
+				defer time.AfterFunc(collectionGracePeriod/2, func() { store.PinBlobs(names...) }).Stop()
+			}
 			require.NoError(t, submits.Wait())
+			cluster.requireReplicated(1, names) // The others are compared with its order.
 			for id, replica := range cluster.replicas {
 				cluster.requireReplicated(id, names)
 				require.Equal(t, cluster.replicas[1].machine.listNames(), replica.machine.listNames())
@@ -38,6 +44,22 @@ func TestConcurrentSubmitsReachEveryReplicaOnce(t *testing.T) {
 				require.Equal(t, expectedBytes, replica.receivedBytes.Load())
 			}
 		})
+	}
+}
+
+func TestRepeatedDistributionOpensOneOfferForEachPeer(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	origin, repeated := cluster.replicas[1], newRandomBlob(200_000)
+	origin.beforeBulkWrite.Store(new(func() error { <-t.Context().Done(); return t.Context().Err() }))
+	for repeatCount := 0; repeatCount < 20; time.Sleep(10 * time.Millisecond) {
+		_, err := cluster.getNode(1).StartDistribution(t.Context(), repeated)
+		require.NoError(t, err)
+		openCount := origin.openOfferCount.Load()
+		require.LessOrEqual(t, openCount, int64(2))
+		if openCount > 0 {
+			repeatCount++
+		}
 	}
 }
 

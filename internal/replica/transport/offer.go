@@ -50,13 +50,19 @@ func (t *Transport) findBuffer(name digest.Digest) (content []byte, isFound bool
 	return nil, false
 }
 
+// offerToPeer joins an open offer of the same blob. Each offer occupies a connection until the peer has the blob, so the
+// repeated submits of an overloaded replica would otherwise add a TLS handshake each.
 func (t *Transport) offerToPeer(target *peer, name digest.Digest, size int) {
-	response, err := t.callPeer(target.getSession(), target, http.MethodPost, offersPath+"/"+name.String(), url.Values{"size": {strconv.Itoa(size)}}, nil)
+	_, err, _ := target.offers.Do(string(name[:]), func() (any, error) {
+		response, err := t.callPeer(target.getSession(), target, http.MethodPost, offersPath+"/"+name.String(), url.Values{"size": {strconv.Itoa(size)}}, nil)
+		if err != nil {
+			return nil, err
+		}
+		return nil, response.Body.Close() // the body is empty
+	})
 	if err != nil {
 		t.config.Logger.Debug("offer failed", "peer", target.id, "error", err)
-		return
 	}
-	_ = response.Body.Close() // the body is empty
 }
 
 func (t *Transport) serveOffer(_ http.ResponseWriter, request *http.Request, from uint64) error {

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/replica/consensus"
 )
@@ -31,6 +33,7 @@ type peer struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 	lanes    [consensus.LaneCount]lane
+	offers   singleflight.Group
 	// failureTime is when a blob transfer last failed although the peer was reachable.
 	failureTime atomic.Pointer[time.Time]
 	// lateRangeCount counts the consecutive ranges that the peer has relayed late. It last reached stalledRangeCount at relayStallTime.
