@@ -1,6 +1,7 @@
 package faults_test
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/member"
+	"sparsemerge/internal/platform/wait"
 	"sparsemerge/internal/testbed/faults"
 	"sparsemerge/internal/testbed/loadgen"
 )
@@ -105,6 +107,11 @@ func TestAgentsAreSavedFromTheirResidualsAcrossARestart(t *testing.T) {
 	f := startFixture(t, getAsynchronousOptions(10))
 	stop := f.startRounds()
 	for index, agent := range f.Testbed.Agents {
+		go func() { // A trainer's open request keeps it attached during a long step.
+			for client := member.NewTrainerClient(agent.DataDirectory); wait.SleepForDuration(t.Context(), pollPeriod); {
+				_, _ = client.GetVector(t.Context(), f.Workload.Run, math.MaxUint32, true)
+			}
+		}()
 		f.waitForSavedUpdate(agent)
 		resume := sync.OnceFunc(f.Trainers[index].PauseTraining())
 		defer resume()

@@ -163,7 +163,7 @@ func TestRoundsContinueAfterAnUpgradedCoordinatorIsElected(t *testing.T) {
 	c.updateRounds(10)
 	require.NoError(t, leader.StopProcess())
 	require.NoError(t, outdated.StartProcess())
-	c.waitUntil(func(collect *assert.CollectT) { require.Equal(collect, outdated, c.findLeader()) })
+	c.waitUntil(func(collect *assert.CollectT) { require.Same(collect, outdated, c.findLeader()) })
 	c.trainRound(firms...)
 }
 
