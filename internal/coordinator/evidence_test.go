@@ -129,11 +129,11 @@ func TestEvidenceMovesToALaterVersionIfItsOwnExpires(t *testing.T) {
 	var mutex sync.Mutex
 	slow := f.connectMember(f.members[0].key, func(transport http.RoundTripper) http.RoundTripper {
 		for version := range uint32(200) {
-			transport = pathTransport{transport, protocol.RouteDelta.FormatPath(f.run, version), func() {
+			transport = pathTransport{transport, protocol.RouteDelta.FormatPath(f.run, version), sync.OnceFunc(func() {
 				mutex.Lock()
 				defer mutex.Unlock()
 				newest = f.trainUntilExpired(newest, newest)
-			}}
+			})}
 		}
 		return transport
 	})
