@@ -330,6 +330,20 @@ func TestOfflineMembersAndNewcomersStayOutOfTheNextRunsQuorum(t *testing.T) {
 	require.Equal(t, 8, c.planRound(next).Next.Descriptor.PresentCount)
 }
 
+func TestMemberThatEnrolsBetweenTwoRunsIsPresentInTheSecond(t *testing.T) {
+	c := newConsortium(t, 12)
+	c.openRound()
+	c.state.ApplyCommand(&round.Command{ControlRun: &round.ControlRun{Action: protocol.ActionStop}})
+	c.publishAtDeadline()
+	c.inviteMember("newcomer")
+	c.enrolMember("newcomer")
+	require.Len(t, c.state.ListRunMembers(c.run), 12, "the newcomer has no vote on the finished run")
+	c.run.Evaluation.Result = new(protocol.RunResult)
+	request := protocol.RunRequest{Run: protocol.RunID{1}, Settings: c.run.Settings}
+	require.Nil(t, c.state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: request, ParameterCount: 1 << 20}}).Refusal)
+	require.Equal(t, 13, c.planRound(c.state.GetCurrentRun("")).Next.Descriptor.PresentCount)
+}
+
 // Each firm demands a minimum of 6, and declines as it enrols. The offer reaches that with the 17th.
 func TestMembersThatDeclineInTurnRaiseTheOfferedMinimum(t *testing.T) {
 	c := newConsortium(t, 0)

@@ -95,7 +95,12 @@ func (s *State) markJoining(member uint32) {
 	for _, run := range s.ListCurrentRuns() {
 		isEligible := run.Participants[member].EligibleCount > 0 || (run.Round != nil && run.Round.Roster[member] > 0)
 		if hasBegun := run.Round != nil || run.GetVersion() > 0; hasBegun && !isEligible && run.IncludesMember(member) {
-			run.changeParticipant(member, func(participant *Participant) { participant.IsJoining, participant.IsAbsent = true, true })
+			run.changeParticipant(member, func(participant *Participant) {
+				participant.IsJoining, participant.IsAbsent = true, true
+				if run.Ending != protocol.RunFinished { // A member that enrols between two runs has missed no round.
+					participant.AbsentRoundCount = offlineRoundCount
+				}
+			})
 		}
 	}
 }
@@ -110,7 +115,7 @@ func copyAbsences(previous *Run) map[uint32]Participant {
 	for member, participant := range previous.Participants {
 		if participant.IsAway {
 			participants[member] = Participant{IsAbsent: true, IsWithdrawn: true, IsDeclining: true, IsAway: true, WithdrawalReason: participant.WithdrawalReason}
-		} else if participant.IsJoining || participant.AbsentRoundCount >= offlineRoundCount {
+		} else if participant.AbsentRoundCount >= offlineRoundCount {
 			participants[member] = Participant{IsAbsent: true, AbsentRoundCount: offlineRoundCount}
 		}
 	}
