@@ -73,6 +73,7 @@ One run of the 16 trainers, on five overloaded cores, had the exact last version
 | Seconds, calculated | 16 | 50 | 69 | 73 | 80 |
 
 The 400 trainers' nominee was 16 versions before their last, and their sums have 2 bits more. They should need about 90 s more, 190 s in all, which misses the goal of 110 s. That was not measured.
+A voter also evaluates that version: six trainers of SmolLM2-135M-Instruct on five loaded cores needed 80 s for it.
 
 **What remains.** Only 215 to 238 of those members evaluated an odd multiple of 32, so a nomination after such a version needs 85% of them. Version 96 stayed the nominee until 192,
 and 19 members downloaded it beside their previews from round 160 on. The evaluation of the start costs nothing at the end: 399 members already had that score.
