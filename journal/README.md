@@ -55,6 +55,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [Screening in small rosters and long runs](screening-small-rosters.md)
 - [A weight limit beside the suspension](screening-weight-limit.md)
 - [Screening without suspensions](screening-without-suspensions.md)
+- [Attacks while members work in shifts](attacks-in-shifts.md)
 
 ## Privacy and documents
 

@@ -29,8 +29,3 @@ For members with unrelated data, an allowance in proportion to the median member
 | Median agreement 1.7, as in the recording | 18 | 18 | 18 | 17 |
 
 A share of 0.7 would pass the test and help no real run, so it was not kept. Both cases remain expected failures in `internal/learning/screening/known_bugs_test.go`.
-
-## Why some `bounded-flip` members are never limited
-
-In that recording, two of ten were not limited in about 100 rounds. Their mean agreements were -1.1 to -1.8, around the allowance, which rises from 1.3 to 1.5. They are slow members, at 0.27 and 0.47 of the highest speed, so their deltas are mostly noise.
-An honest member of another recording [had -1.35](screening-small-rosters.md#which-correlation-is-realistic), so a lower allowance would limit it. The allowance is unchanged.

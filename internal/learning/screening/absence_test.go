@@ -81,6 +81,15 @@ func TestFlippersAreLimitedWhileAThirdOfTheHonestMembersIsAway(t *testing.T) {
 	require.Equal(t, []uint32{0, 1, 2}, slices.Sorted(maps.Keys(result)))
 }
 
+// Each missing member raises the allowance for a repetition, so the limits start about twice as late.
+func TestRepeatedUpdatesAreLimitedWhileHalfOfTheMembersAreAway(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(seedCount) {
+		result := scenario{10, 2, 30, getInflatedNoise, getHonestValue}.runShift(t, seed+1, 1, shift{silentCount: 10, hasRandomTies: true})
+		require.Equal(t, []uint32{0, 1}, slices.Sorted(maps.Keys(result)), "seed %d", seed+1)
+	}
+}
+
 // Of 20 members, 5 flip and 4 are away. Without the absent members in the population, 40 of these 50 flippers are limited.
 func TestFlippersAreLimitedByABareMajorityThatAgreesWeakly(t *testing.T) {
 	t.Parallel()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"sparsemerge/internal/learning/screening"
 	"sparsemerge/internal/testbed/knownbug"
 )
 
@@ -39,4 +40,13 @@ func TestNoMemberWithUnrelatedDataIsLimitedIn5000Rounds(t *testing.T) {
 		err = fmt.Errorf("%d of %d honest members were limited", limitedCount, syntheticMemberCount)
 	}
 	knownbug.ExpectFailure(t, honestLimitIssue, err)
+}
+
+// The scores are the means of a slow bounded-flip member in a recorded run. See journal/attacks-in-shifts.md.
+func TestASlowFlipperIsLimited(t *testing.T) {
+	var err error
+	if !(memberRecord{}).addUpdates(120, screening.Score{Agreement: -1.25, MedianAgreement: 1.55}).IsWeightLimited(0) {
+		err = errors.New("the flipper has its full weight after 120 updates")
+	}
+	knownbug.ExpectFailure(t, "Slow sign flippers can escape", err)
 }

@@ -1,0 +1,23 @@
+# Attacks while members work in shifts
+
+**Question.** Does each attack keep 0.97 of the improvement while a third of the honest members are in shifts? [docs/screening.md](../docs/screening.md#results) has the figures and the command.
+The members in shifts leave after round 1, so that they miss the rounds in which an opposition shows best.
+
+## `bounded-flip` misses the goal (open)
+
+On `legal.jsonl` it kept 0.939 on the test split and 0.962 on the validation split. Seven flippers were limited in rounds 6 to 25, and three never.
+Three of the seven were [released](bug-honest-limit-never-ends.md) in rounds 148 to 177. The validation loss was already 0.020 nats behind in round 150, and 0.021 at the end.
+
+**Cause.** A recording of the same case's first 100 rounds, with the earlier rules, limited eight. The other two had mean agreements of -1.1 to -1.8, where the median member had 1.5, and the allowance rises from 1.3 to 1.5.
+They are slow members, at 0.27 and 0.47 of the highest speed, so noise is most of their deltas. That probably also explains the one that [escaped without shifts](screening-without-suspensions.md#with-the-annealed-change).
+
+| Option | Result |
+| --- | --- |
+| A lower allowance | Not built: at 0.75, [95% of persistently opposed honest members](screening-small-rosters.md#which-correlation-is-realistic) were limited. A recorded honest member had -1.35 beside 1.0, which is more opposed than these flippers |
+| Judge the mean of a member's first 32 updates | Not built, and the next thing to try: these flippers oppose from their first update, and honest offsets took over 20 rounds to develop |
+
+No honest member may be limited for the sake of this goal, so the allowance is unchanged. `TestASlowFlipperIsLimited` is an expected failure.
+
+## Repetition while half of the members are away
+
+Missing members raise the allowance for a repetition. In the fixture, two members with inflated noise among ten senders were limited in rounds 7 to 13, and in rounds 16 to 25 with ten more members away (five seeds).
