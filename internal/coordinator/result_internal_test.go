@@ -9,6 +9,7 @@ import (
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/learning/comparison"
 )
 
 // createFinishedRun returns a run whose only voter has evaluated evaluatedVersions. Its last version is 1.
@@ -93,4 +94,14 @@ func TestWaitForVotesIncludesTheDownloadsWithoutPreviews(t *testing.T) {
 	for elapsed, isOver := range map[time.Duration]bool{1300 * time.Second: false, 1400 * time.Second: true} {
 		require.Equal(t, isOver, advanceWait(&round.VoteWait{Elapsed: elapsed}, time.Second, run, createContacts(protocol.ReadinessPreparing)))
 	}
+}
+
+func TestFinishedExperimentKeepsItsServiceUntilTheBackwardRefinementIsBuilt(t *testing.T) {
+	run := createFinishedRun()
+	run.Experiment, run.Ending, run.Manifests = "trial", protocol.RunFinished, make([]digest.Digest, 3)
+	run.Evaluation.Selection = &comparison.Selection{BestVersion: 1}
+	run.Retained = round.Retained{Previews: make([]protocol.PreviewStep, 1), CompressedEnd: round.CompressedCheckpoint{Version: 2}}
+	require.True(t, needsService(run))
+	run.Retained.BackwardRefinement = round.BackwardRefinement{From: 2, Version: 1}
+	require.False(t, needsService(run))
 }

@@ -33,7 +33,8 @@ type runSupervisor struct {
 
 // needsService is true for a finished production run too, because protocol.RouteWeights serves it from memory.
 func needsService(run *round.Run) bool {
-	return !run.HasEnded() || run.IsCompressedCheckpointDue() || (run.Ending == protocol.RunFinished && run.Experiment == "")
+	return !run.HasEnded() || run.IsCompressedCheckpointDue() || run.IsBackwardRefinementDue() ||
+		(run.Ending == protocol.RunFinished && run.Experiment == "")
 }
 
 // superviseRuns starts and stops services. They all end with ctx.

@@ -246,6 +246,19 @@ def test_epsilon_is_stored_before_pytorch_is_imported(consortium, adapter_direct
     assert 2.99 < consortium.run_command("member", "status", "--directory=firm")["privacy"]["spent_epsilon"] <= 3
 
 
+def test_epsilon_is_stored_despite_a_rank_without_a_process_group(consortium, contracts_directory):
+    directory, consortium.environment["RANK"] = consortium.enroll_member("firm"), "1"
+    start_trainer_without_pytorch(consortium, contracts_directory, "--epsilon=3")
+    assert Ledger.read_file(directory).budget.epsilon == 3
+
+
+def test_trainer_that_precedes_the_join_exits_before_it_imports_pytorch(consortium, contracts_directory):
+    program = "import sys; sys.modules['torch'] = None; from sparsemerge.commands.train import main; main()"
+    command = [sys.executable, "-c", program, "--data", contracts_directory, "--directory=firm", "--epsilon=3"]
+    assert consortium.start_process("early", *command).wait(TIMEOUT_SECONDS) == 1
+    assert "member join" in consortium.read_log("early")
+
+
 def test_waiting_trainer_does_not_raise_a_budget_that_was_lowered_since(
     consortium, adapter_directory, contracts_directory
 ):
@@ -254,7 +267,7 @@ def test_waiting_trainer_does_not_raise_a_budget_that_was_lowered_since(
     wait_until(lambda: Ledger.read_file(directory))
     store_own_budget(directory, Budget(2))
     consortium.create_run(adapter_directory, rounds=1)
-    assert trainer.wait(TIMEOUT_SECONDS) == 0
+    assert trainer.wait(TIMEOUT_SECONDS) == 5  # Its only voter abstains.
     privacy = consortium.run_command("member", "status", "--directory=firm")["privacy"]
     assert 0 < privacy["spent_epsilon"] <= privacy["epsilon"] == 2
 

@@ -110,7 +110,8 @@ def test_restart_keeps_the_adapter_if_the_replaced_run_is_undecided(consortium, 
     consortium.run_command("run", "stop")
     consortium.create_run(adapter_directory, rounds=2)
 
-    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 5
+    for _ in range(2):  # A supervisor restarts after this exit code.
+        assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 5
     assert "ask for an export" in consortium.read_log("firm")
     assert consortium.get_run()["version"] == 0
     check_result(directory / "adapter", export_directory)
@@ -131,6 +132,20 @@ def test_undecided_result_replaces_no_adapter(consortium, adapter_directory, con
 
     assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 0
     assert read_label(directory / "adapter") == (consortium.get_run()["id"], consortium.get_run()["result_version"])
+
+
+def test_restart_after_an_undecided_result_joins_no_other_run(consortium, adapter_directory, contracts_directory):
+    directory = consortium.enroll_member("firm")
+    consortium.create_run(adapter_directory, rounds=1)
+    target, drop_reports = ("agent.client", "AgentClient.report_evaluation"), "def interrupt(*arguments): pass"
+    assert start_patched_trainer(consortium, contracts_directory, *target, drop_reports).wait(TIMEOUT_SECONDS) == 5
+    consortium.run_command("run", "continue", "--last")
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 5
+    assert consortium.get_run()["version"] == 0
+
+    (directory / "joined-run.json").unlink()
+    assert consortium.start_trainer("firm", contracts_directory).wait(TIMEOUT_SECONDS) == 0
+    assert read_label(directory / "adapter")[0] == consortium.get_run()["id"]
 
 
 def test_start_without_the_joined_run_keeps_a_result_newer_than_the_last_training(

@@ -86,8 +86,13 @@ class RunSelection:
             if joined.trained_run_id == joined.run_id:
                 if not (has_result or joined.is_finished):
                     raise SparsemergeError(f"the operator has replaced the run, which has no result; {remedy}")
+                if result and result.get("is_undecided") and not joined.is_finished:
+                    raise UndecidedResultError(
+                        "the operator has replaced the run, whose result is undecided; "
+                        f"ask for an export of one of its versions, and {remedy}"
+                    )
+                self.record_result()
                 logger.info("the run has ended; a new start without --resume joins run %s", run.run_id)
-                self.record_result(bool(result and result.get("is_undecided")))
                 return False
             if joined.privacy not in (None, run.privacy):
                 raise SparsemergeError(f"the run was replaced by one whose privacy settings differ; {remedy}")
@@ -108,9 +113,9 @@ class RunSelection:
         """Precedes the first step in the joined run, after which no replacement is joined without `follows`."""
         self._write_file(trained_run_id=self._joined.run_id)
 
-    def record_result(self, is_undecided: bool) -> None:
+    def record_result(self, is_undecided: bool = False) -> None:
         """Follows the end of the joined run. Without `follows`, an undecided result raises UndecidedResultError."""
-        self._write_file(trained_run_id=self._joined.run_id, is_finished=True)
+        self._write_file(trained_run_id=self._joined.run_id, is_finished=not is_undecided)
         if is_undecided and not self._follows:
             raise UndecidedResultError(
                 f"run {self._joined.run_id} has delivered no adapter, because its result is undecided; "

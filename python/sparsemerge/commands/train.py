@@ -124,6 +124,8 @@ def run_trainer() -> None:
     if is_scan and (arguments.epsilon is not None or arguments.no_epsilon):
         raise SparsemergeError("a scan does not store --epsilon or --no-epsilon; pass it when you start training")
     if not is_scan:
+        if not is_member_directory(arguments.directory):  # A join must not complete between here and the training.
+            run_preflight(arguments.directory, arguments.experiment)
         use_member_proxy(arguments.directory)
     uses_run_directory = not is_scan or (is_member_directory(arguments.directory) and not arguments.print_text)
     if (
@@ -137,8 +139,7 @@ def run_trainer() -> None:
         return
     run_directory = create_run_directory(arguments.directory, arguments.experiment)
     barrier = SendBarrier(run_directory)
-    is_main_process = os.environ.get("RANK", "0") == "0"
-    if is_main_process and is_member_directory(arguments.directory):  # Otherwise Member reports the cause.
+    if int(os.environ.get("WORLD_SIZE", 1)) == 1 or os.environ.get("RANK", "0") == "0":
         _store_restrictions(arguments, run_directory, barrier)
     _train_in_runs(arguments, barrier)
 
