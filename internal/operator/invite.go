@@ -49,12 +49,16 @@ func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, option
 			Name: invitee.Name, ContractCount: invitee.ContractCount, TokenDigest: digest.ComputeSHA256([]byte(token)), ExpiresAt: expiry, Reinvite: options.Reinvite,
 		}
 	}
+	newNames, err := o.repeatMissedSuspensions(ctx, invitees)
+	if err != nil {
+		return nil, err
+	}
 	if err := o.Client.InviteMembers(ctx, requests); err != nil {
 		return nil, err
 	}
-	for _, invitee := range invitees {
-		if _, err := o.repeatRestriction(ctx, invitee.Name, protocol.ActionSuspend); err != nil {
-			return nil, fmt.Errorf("repeat the suspension of %q; repeat the command with --reinvite: %w", invitee.Name, err)
+	for _, name := range newNames {
+		if _, err := o.repeatRestriction(ctx, name, protocol.ActionSuspend); err != nil {
+			return nil, fmt.Errorf("member %q is not suspended again; run `sparsemerge member suspend`, and repeat this command with --reinvite: %w", name, err)
 		}
 	}
 	for _, invitee := range invitees {
@@ -64,7 +68,7 @@ func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, option
 }
 
 // ListUnjoinedMembers returns the members that are invited and have no key, as all but the revoked ones are after a restore.
-// It revokes and omits those whose revocation only the cluster directory has.
+// It revokes and omits those whose revocation a restore has missed.
 func (o *Operator) ListUnjoinedMembers(ctx context.Context) (invitees []Invitee, _ error) {
 	status, err := o.Client.GetStatus(ctx)
 	if err != nil {
@@ -74,9 +78,13 @@ func (o *Operator) ListUnjoinedMembers(ctx context.Context) (invitees []Invitee,
 		if member.State != protocol.MemberInvited {
 			continue
 		}
-		if isRevoked, err := o.repeatRestriction(ctx, member.Name, protocol.ActionRevoke); err != nil {
-			return nil, err
-		} else if !isRevoked {
+		isRevoked := false
+		if isAwaitingInvitation(member) {
+			if isRevoked, err = o.repeatRestriction(ctx, member.Name, protocol.ActionRevoke); err != nil {
+				return nil, err
+			}
+		}
+		if !isRevoked {
 			invitees = append(invitees, Invitee{Name: member.Name, ContractCount: member.ContractCount})
 		}
 	}

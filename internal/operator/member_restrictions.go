@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"sparsemerge/internal/format/digest"
 	"sparsemerge/internal/format/protocol"
@@ -74,8 +75,39 @@ func (o *Operator) repeatRestrictions(ctx context.Context) error {
 	return nil
 }
 
-// repeatRestriction applies action to a member if the cluster directory has its record. A restore can be interrupted before
-// repeatRestrictions, or lack the member. It leaves no key valid, so each invitation calls this before the member gets access.
+// isAwaitingInvitation reports whether member has had no invitation since a restore.
+func isAwaitingInvitation(member protocol.MemberStatus) bool {
+	return member.State == protocol.MemberInvited && member.InvitationExpiry.IsZero()
+}
+
+// repeatMissedSuspensions precedes an invitation, because a restore can be interrupted before repeatRestrictions, and leaves no
+// key valid. It returns the suspended invitees that the cluster lacks. For other members, the cluster is newer than the records.
+func (o *Operator) repeatMissedSuspensions(ctx context.Context, invitees []Invitee) (newNames []string, _ error) {
+	invitees = slices.DeleteFunc(slices.Clone(invitees), func(invitee Invitee) bool {
+		_, err := os.Stat(o.getRestrictionPath(invitee.Name, protocol.ActionSuspend))
+		return errors.Is(err, fs.ErrNotExist)
+	})
+	if len(invitees) == 0 {
+		return nil, nil
+	}
+	status, err := o.Client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, invitee := range invitees {
+		index := slices.IndexFunc(status.Members, func(member protocol.MemberStatus) bool { return member.Name == invitee.Name })
+		if index < 0 {
+			newNames = append(newNames, invitee.Name)
+		} else if isAwaitingInvitation(status.Members[index]) {
+			if _, err := o.repeatRestriction(ctx, invitee.Name, protocol.ActionSuspend); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return newNames, nil
+}
+
+// repeatRestriction applies action to a member if the cluster directory has its record.
 func (o *Operator) repeatRestriction(ctx context.Context, name string, action protocol.MemberAction) (isStored bool, _ error) {
 	record, err := durable.ReadIndexFile[restrictionRecord](o.getRestrictionPath(name, action), "sparsemerge member "+string(action), restrictionFormatVersion)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -145,6 +145,25 @@ func TestInvitationsRepeatTheRestrictionsThatARestoreHasMissed(t *testing.T) {
 	}
 }
 
+func TestInvitationsRepeatNoRestrictionThatAnotherClusterDirectoryHasLifted(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	for _, name := range []string{"revoked", "suspended"} {
+		c.enrolMember(name, name, "--contracts", "200")
+	}
+	c.runCommand("member", "revoke", "revoked")
+	c.runCommand("member", "suspend", "suspended")
+	recordDirectory, movedDirectory := filepath.Join(c.cluster.Directory, "member-restrictions"), c.getPath("moved")
+	require.NoError(t, os.Rename(recordDirectory, movedDirectory))
+	c.runCommand("member", "invite", "revoked", "--reinvite")
+	c.runCommand("member", "reinstate", "suspended")
+	require.NoError(t, os.Rename(movedDirectory, recordDirectory))
+
+	require.Contains(t, c.runCommand("member", "invite", "--unjoined"), "revoked,")
+	c.runCommand("member", "invite", "suspended", "--reinvite")
+	require.NotContains(t, c.getMembersByName()["suspended"].Note, "suspended once it joins")
+}
+
 func TestSuspensionOutlastsRevocationAndReinvitation(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)
