@@ -116,16 +116,16 @@ func TestStoresAreAddedAndRemovedWithoutLosingAPayload(t *testing.T) {
 	runJSON[provision.Node](c.shell, "cluster", "add-aggregator", "--address", c.reserveAddress(), "--replica", "1")
 	require.NoError(t, c.cluster.ReloadDefinition())
 	clustertest.StartNodes(t, c.cluster)
-	require.Empty(t, listPayloadFiles(c.cluster.Coordinators...))
-	movedCount := 0
 	for roundCount, removed := range c.cluster.ListStores() {
-		movedCount += len(listPayloadFiles(removed))
+		if roundCount < 2 { // The last store shares the payloads with the coordinator, and may have got none.
+			require.Empty(t, listPayloadFiles(c.cluster.Coordinators...))
+			require.NotEmpty(t, listPayloadFiles(removed))
+		}
 		c.runCommand("cluster", "remove-aggregator", fmt.Sprint(removed.ID))
 		c.eraseNode(removed)
 		c.trainRound(firms...)
 		c.requireEvidence(fmt.Sprint("evidence-", removed.ID), min(roundCount+2, int(protocol.GetDefaultRunSettings().PayloadRetention)))
 	}
-	require.Positive(t, movedCount, "expected the removed stores to have held payloads")
 	c.waitUntil(func(t *assert.CollectT) { require.Len(t, c.getReport().Stores, 1) })
 }
 
