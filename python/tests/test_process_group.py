@@ -6,7 +6,7 @@ import sys
 from consortium import TIMEOUT_SECONDS
 
 PROGRAM = """
-import datetime, os, time
+import datetime, os, time, weakref
 from torch.distributed import distributed_c10d
 from sparsemerge.training import processes
 
@@ -16,6 +16,8 @@ if os.environ["RANK"] == "0":
 with processes.join_process_group():
     assert processes.run_on_main(processes.get_rank) == 0
     assert processes.count_processes() == 2
+    group = weakref.ref(processes.distributed.group.WORLD)
+assert group() is None, "the process group's threads outlive it"
 """
 
 

@@ -44,6 +44,8 @@ def join_process_group() -> Iterator[None]:
     backend = "cpu:gloo,cuda:nccl" if torch.cuda.is_available() else "gloo"
     distributed.init_process_group(backend, store=store, rank=rank, world_size=process_count)
     yield
+    # A referenced group keeps its threads. One that frees a tensor during the interpreter's exit aborts the process.
+    _get_control_group.cache_clear()
     distributed.destroy_process_group()
 
 
