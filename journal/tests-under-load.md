@@ -30,8 +30,7 @@ their processes were paused at random for 50 to 500 ms. The pauses found one rac
 | a returning agent gets a task in the open round | saved it from its residual, which gives no task | runs further rounds in that case |
 | no blob transfer is interrupted | disconnected a peer that was descheduled for 2 s, and repeated its transfers | counts only transfers that did not fail; the total must still be exact |
 
-Three tests timed out under the race detector at a load of about 140, and were not changed. `TestConcurrentSubmitsReachEveryReplicaOnce` with five voters did so twice: each stall of a stream cancels that
-peer's transfers, so starved replicas can make no progress. Alone it takes 9 s. `TestUnresolvedOutboxIsNotReplacedInALaterRound` needed 104 s for about 1 s of CPU time, and one agent of the crash test missed every deadline of 2 s.
+Three tests timed out under the race detector at a load of about 140. [strictness-of-checks.md](strictness-of-checks.md#intermittent-tests) has their causes.
 
 ## What remains
 
