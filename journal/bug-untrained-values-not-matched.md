@@ -5,5 +5,5 @@
 - **Cause:** a column was exempt by its name, whether or not the record trained on it, and the JSON decoder dropped earlier values.
 - **Fix:** one function names the trained fields of each record, for training and for exclusions, which get all the rest. The decoder keeps each pair. A key counts unless its value is false or empty.
 - **Test:** `test_pattern_matches_each_value_that_is_not_the_text`, `test_pattern_matches_each_value_of_a_repeated_key`, `test_pattern_matches_a_number_that_a_spreadsheet_has_rounded`.
-- **Cost:** a short wildcard can match the key of an object, and then withholds, with a report, every record that has it.
+- **Second reader:** [schema keys then matched too](bug-object-key-withholds-every-record.md).
 - **Open:** without quoting, `Acme⇥secret⏎1.⇥secret` is also two valid rows, so no reader can attach the second line to the first. A pandas `Period` is matched only as its ordinal.

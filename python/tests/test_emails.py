@@ -167,6 +167,10 @@ def test_attached_email_is_read_in_any_transfer_encoding(encoding, encode):
         (b"Content-Transfer-Encoding: base64\n\nUmVudA==\n\nIGk=\n\ncyBkdWU=\n\nUnsubscribe here", "Rent is due"),
         (b"Content-Transfer-Encoding: base64\n\nUmVudA==\r\n\r\nIGlzIGR1ZS4u\r\n", "Rent is due.."),
         (b"Content-Transfer-Encoding: base64\n\nUmVudA==\n\nConfidential\nand privileged.", "Rent"),
+        *(
+            (b"Content-Transfer-Encoding: base64\n\nUmVudA==\n\n%s\n\nA footer" % word, "Rent")
+            for word in (b"NOTE", b"Confidential", b"2027")
+        ),
         (b"Content-Transfer-Encoding: base64\n\nUmVudA==\n\n-- \nThe footer of a list", "Rent"),
         (b'Content-Type: text/plain; charset="a\0"\n\nRent', "Rent"),
         (b"Content-Type: text/plain\nRent\nNote: due", "Rent\nNote: due"),

@@ -112,6 +112,21 @@ def test_experiment_withholds_a_copy_of_a_file_that_production_has_not_read_yet(
     assert scan_texts(data="data/Sales", experiment="trial") == scan_texts() == PUBLIC
 
 
+def test_missing_data_of_another_run_stops_no_scan_and_is_read_when_it_returns(caplog):
+    write_files("data/Litigation/a.txt", "trial/a.txt", "further/a.txt")
+    write_text("data/copy.txt", SECRET)
+    Path("member/member.toml").touch()
+    with pytest.raises(SparsemergeError, match="does not exist"):
+        scan_texts(data="typo", experiment="trial", scan_only=True)
+    scan_texts(data=["trial", "further"], experiment="trial", scan_only=True)
+    Path("trial").rename("unmounted")
+    assert scan_texts("Litigation") > PUBLIC
+    assert "data-roots.json" in caplog.text
+    write_text("unmounted/Litigation/b.txt", SECRET)
+    Path("unmounted").rename("trial")
+    assert scan_texts() == PUBLIC
+
+
 def interrupt_reading(items, *arguments):
     if list(items):
         raise KeyboardInterrupt

@@ -301,6 +301,21 @@ def test_directory_is_no_system_prompt_or_template_variable(suffix):
     assert contract.training_record == {"messages": CHAT}
 
 
+@pytest.mark.parametrize(
+    ("pattern", "meta", "expected_count"),
+    [
+        ("Privileged", {"Privileged": "No"}, 1),
+        ("Archive", {"archive": "box 4"}, 1),
+        ("Draft*", {"DraftedBy": "Ann"}, 1),
+        ("*Confidential*", {"confidentiality": "public"}, 1),
+        ("meta=Acme*", {"acme_inc": "buyer"}, 0),
+        ("Privileged", {"Privileged": "Yes"}, 0),
+    ],
+)
+def test_pattern_for_a_directory_does_not_match_the_schema_of_an_object(pattern, meta, expected_count):
+    assert len(list_used_texts("a.jsonl", json.dumps({"meta": meta, "text": "a"}), pattern)) == expected_count
+
+
 def test_unused_system_prompt_is_reported_once():
     record = {"system": "Be brief.", "prompt": "a", "completion": "b"}
     problem, *contracts = read_items("a.jsonl", FORMATTERS[".jsonl"]([record] * 2))

@@ -352,6 +352,11 @@ def test_each_term_of_a_list_in_one_line_is_redacted(tmp_path, name, content):
     assert actual == "[REDACTED] or [REDACTED] or [REDACTED] or Other Inc."
 
 
+@pytest.mark.parametrize("text", ["15 U.S.C. 78p applies", "See § 78p and Section 5p.", "Video in 720p or 1080p"])
+def test_citation_or_resolution_is_no_amount_in_pence(text):
+    assert pseudonymize_text("amounts", text) == text
+
+
 def test_term_is_redacted_in_each_value_of_a_repeated_key():
     record = {"prompt": "Parties?", "completion": '{"party": "Acme", "party": "M\\u00fcller", "agent": "Acme"}'}
     redacted = Redactor(["Acme", "Müller"]).redact_contract(

@@ -67,6 +67,8 @@ def test_identical_copy_of_an_excluded_file_without_text_is_withheld(name, order
         ("a.eml", b"Subject: a\n\n" + b"a " * 3000),
         ("member.zip", create_archive({"a.txt": b"a " * 3000})),
         ("expansion.zip", create_archive({"a.txt": b"a " * 1_000_000})),
+        ("expansion.docx", create_word_file(format_paragraph(("a " * 1000, "")))),
+        ("embedding.docx", create_word_file("<w:altChunk/>")),
         ("method.zip", create_archive({"a.txt": SECRET}, zipfile.ZIP_BZIP2)),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
@@ -74,6 +76,7 @@ def test_identical_copy_of_an_excluded_file_without_text_is_withheld(name, order
 def test_intact_excluded_file_beyond_a_limit_stops_each_scan_until_it_is_skipped(name, content, monkeypatch):
     for module in (containers, contracts, sources, tables):
         monkeypatch.setattr(module, "MAXIMUM_CONTRACT_BYTES", 5000)
+    monkeypatch.setattr("sparsemerge.documents.package.MAXIMUM_EXPANDED_BYTES", 2000)
     monkeypatch.setattr(containers, "MINIMUM_EXPANSION_LIMIT", 1_000_000)
     write_files("data/Litigation/other.txt")
     Path("data/Litigation", name).write_bytes(content)
@@ -81,6 +84,14 @@ def test_intact_excluded_file_beyond_a_limit_stops_each_scan_until_it_is_skipped
         with pytest.raises(SparsemergeError, match=f"copies of their text would be trained on.*{name}.*--skip"):
             scan_texts("Litigation")
     assert scan_texts("Litigation", skip=[name]) == PUBLIC
+
+
+@pytest.mark.parametrize("name", ["a.jsonl.bak", "a.JSONL~"])
+def test_excluded_backup_of_a_table_withholds_its_records(name):
+    write_files("data/Litigation/other.txt")
+    for path in (f"data/Litigation/{name}", "data/a.jsonl"):
+        Path(path).write_text(json.dumps({"text": SECRET}))
+    assert scan_texts("Litigation") == PUBLIC
 
 
 def test_excluded_link_stops_the_scan_until_its_target_has_been_read():

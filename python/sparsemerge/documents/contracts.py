@@ -44,6 +44,7 @@ RECORD_SUFFIXES = JSON_LINES_SUFFIXES + TABLE_SUFFIXES
 SYMBOL_BULLET = "\uf0b7"  # Some writers omit its font.
 # R, pandas, Spark and databases write these for a missing value.
 MISSING_GROUPS = ("", "NA", "N/A", "NaN", "nan", "<NA>", "NULL", "\\N", "__HIVE_DEFAULT_PARTITION__")
+BACKUP_SUFFIX = re.compile(r"(?:~|\.[^.~]*)$")
 PARTITION_DIRECTORY = re.compile(r"(?<![^/])([^/=]+)=([^/]*)/")
 UNUSED_SYSTEM_DETAIL = '"system" is not used beside the strings "prompt" and "completion"; put it in "prompt"'
 # Change it when the readers yield further members or parts of a container, because no review has shown those.
@@ -134,8 +135,7 @@ def read_file(file: Path | Source, filter_member: MemberFilter = check_member) -
         if not (source.member_names or stat.S_ISREG(storage.get_target_status(source.path).st_mode)):
             yield source.create_problem("unreadable", "not a regular file")
         elif not is_supported(source):
-            problem = source.create_problem("unsupported", "save it as .docx, .odt, .rtf, .pdf, .html, .txt or .jsonl")
-            yield dataclasses.replace(problem, checksum=_read_checksum(source))
+            yield from _read_unsupported_file(source, filter_member)
         elif not source.get_size():
             yield source.create_problem("empty", "it has 0 bytes")
         elif source.has_suffix(*RECORD_SUFFIXES):
@@ -189,9 +189,15 @@ def _create_file_approval(source: Source, version: tuple[int, ...] | None = None
     return Approval(digest.hexdigest(), source.location, (reason,))
 
 
-def _read_checksum(source: Source) -> str:
+def _read_unsupported_file(source: Source, filter_member: MemberFilter) -> Iterator[Contract | Problem]:
+    """With `needs_checksum`, a backup such as a.jsonl.bak is also read under its original name."""
     content = source.read_content() if source.needs_checksum or source.member_names else None
-    return format_checksum(len(content), zlib.crc32(content)) if content else ""
+    checksum = format_checksum(len(content), zlib.crc32(content)) if content else ""
+    problem = source.create_problem("unsupported", "save it as .docx, .odt, .rtf, .pdf, .html, .txt or .jsonl")
+    yield dataclasses.replace(problem, checksum=checksum)
+    original = Source(source.path, (BACKUP_SUFFIX.sub("", source.path.name),), content or b"")
+    if source.needs_checksum and content and is_supported(original):
+        yield from read_file(dataclasses.replace(original, expansion_limit=MAXIMUM_CONTRACT_BYTES), filter_member)
 
 
 def _read_document(source: Source) -> Iterator[Contract | Problem]:

@@ -4,7 +4,6 @@ import contextlib
 import dataclasses
 import functools
 import itertools
-import logging
 import operator
 import os
 import sqlite3
@@ -22,15 +21,13 @@ from sparsemerge.documents.evaluation_set import HELD_OUT_PERIOD
 from sparsemerge.documents.exclusion_store import get_text_revision
 from sparsemerge.documents.fingerprints import compute_key, compute_key_digest, load_key
 from sparsemerge.documents.listing import Roots, list_roots, resolve_data_directories
-from sparsemerge.documents.other_runs import list_other_roots
+from sparsemerge.documents.other_runs import list_other_roots, select_present_roots
 from sparsemerge.documents.quarantine import load_approved_keys
 from sparsemerge.documents.readings import READER_VERSION
 from sparsemerge.documents.selection import Selection, UnreadFile
 from sparsemerge.documents.signatures import list_signatures
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.run_directory import find_member_directory
-
-logger = logging.getLogger(__name__)
 
 FILE_CHECKS_PER_QUERY = 4000
 # A scan of more objects of S3 than this lists the roots instead of sending one request for each object.
@@ -117,27 +114,28 @@ class Corpus(CorpusDatabase):
         For each new pattern, it also reads the excluded files of the other runs, whose trainers may be slow or stopped.
         """
 
-        def compute_revision() -> str:
+        def compute_revision(other_roots: list[Path]) -> str:
             generations = sorted(exclusion.generation for exclusion in selection.exclusions)
             return str(compute_key(ascii((READER_VERSION, generations, other_roots)), "roots"))
 
-        selection = Selection(roots, lines, self.directory)
-        other_roots = list_other_roots(self.path.parent, roots) if selection.exclusions else []
-        if other_roots and self.get_setting("other_roots") != compute_revision():
-            for items in list(other_roots):
-                try:
-                    storage.update_listings(items)
-                except SparsemergeError as error:  # This process may lack the other run's credentials.
-                    logger.warning("the excluded files of another run are left to its trainer: %s", error)
-                    other_roots.remove(items)
-                else:
-                    Selection(items, lines, self.directory).record_new_patterns()
-            selection = Selection(roots, lines, self.directory)
-        record(selection)
+        selection, read_roots = Selection(roots, lines, self.directory), dict[str, list[Path]]()  # By setting.
+        for path, items in list_other_roots(self.path.parent, roots).items() if selection.exclusions else ():
+            name = f"roots of {path.relative_to(self.directory)}"
+            if self.get_setting(name) == compute_revision(select_present_roots(path, items, lists_objects=False)):
+                continue
+            read_roots[name] = select_present_roots(path, items, lists_objects=True)
+            try:
+                if read_roots[name]:
+                    Selection(read_roots[name], lines, self.directory).record_new_patterns()
+            except SparsemergeError as error:
+                raise SparsemergeError(
+                    f"{error}. That is another run's data; if it has ended, delete {path}"
+                ) from error
+        record(selection := Selection(roots, lines, self.directory) if read_roots else selection)
         selection.check_patterns()
-        if other_roots:
-            with self._translate_errors(), self:
-                self.replace_setting("other_roots", compute_revision())
+        with self._translate_errors(), self:
+            for name, items in read_roots.items():
+                self.replace_setting(name, compute_revision(items))
         return selection
 
     def update_units(self) -> None:

@@ -41,7 +41,9 @@ STANDARD_HEADER_LINE = re.compile(
     rb"(?i)(from|to|b?cc|sender|subject|keywords|date|mime-version|message-id|(content|resent|x)-[\w-]+)[ \t]*:"
 )
 # A mailing list appends its footer to the encoded body. A paragraph of whole groups of base64 continues the body.
-BASE64_PARAGRAPH = rb"(?:(?:[A-Za-z0-9+/]{2}[A-Za-z0-9+/=]{2})++(?:\r?\n|\Z))++(?:\r?\n|\Z)"
+FOOTER_HEADING = rb"(?:[A-Z]?[a-z]{1,20}|[A-Z]{1,20}|[0-9]{1,20})(?:\r?\n|\Z)"
+BASE64_PARAGRAPH = rb"(?!" + FOOTER_HEADING + rb")"
+BASE64_PARAGRAPH += rb"(?:(?:[A-Za-z0-9+/]{2}[A-Za-z0-9+/=]{2})++(?:\r?\n|\Z))++(?:\r?\n|\Z)"
 BASE64_END = re.compile(rb"=(?:\r?\n){2,}+(?!" + BASE64_PARAGRAPH + rb")|\n[-_]{2}")
 HEADER_END = re.compile(rb"\n\r?\n|\r\r(?!\n)|\Z")
 WORD_START = r"=\?[^?\s]*+\?[bq]\?"

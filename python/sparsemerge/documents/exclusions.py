@@ -14,6 +14,7 @@ from pathlib import Path
 from sparsemerge.documents.access_thread import record_access
 from sparsemerge.documents.extraction import MEMBER_PATH_FIELD, Fields
 from sparsemerge.documents.spellings import (
+    KEY_MARK,
     NUMBER,
     REPLACEMENT,
     flatten_fields,
@@ -124,6 +125,7 @@ class PathMatcher:
         return any(all(item in letters for item in form if item.isalpha()) for form in forms)
 
     def _match_field(self, name: str, value: str) -> set[Exclusion]:
+        is_key, name = name.endswith(KEY_MARK), name.removesuffix(KEY_MARK)
         if is_member := name == MEMBER_PATH_FIELD:
             texts, pairs = self._list_texts(value, self._earlier_roots), set[str]()
         else:
@@ -134,6 +136,9 @@ class PathMatcher:
             if is_masked:
                 texts, pairs = texts | set(map(mask_non_ascii, texts)), pairs | set(map(mask_non_ascii, pairs))
             for item, expression in self._compile_field_patterns(is_member, is_masked).items():
+                # Most keys are a schema, such as "drafted_by", which a pattern for a directory must not match.
+                if is_key and "=" not in item.pattern and (value[:1].islower() or {"*", "?"} & set(item.pattern)):
+                    continue
                 if any(map(expression.match, texts | pairs if "=" in item.pattern else texts)):
                     matches.add(item)
         return matches

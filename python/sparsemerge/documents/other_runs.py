@@ -1,6 +1,8 @@
 """Tells each of a member's runs the --data of the others, whose excluded files can have copies in its own."""
 
+import contextlib
 import json
+import logging
 import os
 from pathlib import Path
 
@@ -12,19 +14,22 @@ from sparsemerge.durable import replace_file
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.run_directory import EXPERIMENTS_NAME, find_member_directory
 
+logger = logging.getLogger(__name__)
+
 FILE_NAME, FORMAT_VERSION = "data-roots.json", 1
 
 
 def store_roots(run_directory: Path, roots: Roots, is_training: bool = True) -> None:
     """Precedes the first reading of excluded files. A scan without training keeps those of an earlier trainer."""
-    if not is_training and (run_directory / FILE_NAME).exists():
-        return
-    content = {"format_version": FORMAT_VERSION, "roots": [str(root.absolute()) for root in list_roots(roots)]}
-    replace_file(run_directory / FILE_NAME, json.dumps(content).encode())
+    path = run_directory / FILE_NAME
+    if is_training or not (path.exists() and _read_file(path)[1]):
+        locations = [str(root.absolute()) for root in list_roots(roots)]
+        content = {"format_version": FORMAT_VERSION, "roots": locations, "is_training": is_training}
+        replace_file(path, json.dumps(content).encode())
 
 
-def list_other_roots(run_directory: Path, roots: Roots) -> list[list[Path]]:
-    """Returns those of each other run, stopped or not, unless they are all inside `roots`."""
+def list_other_roots(run_directory: Path, roots: Roots) -> dict[Path, list[Path]]:
+    """Returns those of each other run, stopped or not, by their file, unless they are all inside `roots`."""
 
     def is_outside(other_roots: list[Path]) -> bool:
         record_access(", ".join(map(storage.format_location, other_roots)))
@@ -33,15 +38,33 @@ def list_other_roots(run_directory: Path, roots: Roots) -> list[list[Path]]:
 
     directory = find_member_directory(run_directory)
     paths = sorted([*directory.glob(FILE_NAME), *directory.glob(f"{EXPERIMENTS_NAME}/*/{FILE_NAME}")])
-    items = [_read_roots(path) for path in paths if path.parent != run_directory]
-    return call_in_access_thread(lambda: list(filter(is_outside, items))) if items else []
+    items = [(path, _read_file(path)[0]) for path in paths if path.parent != run_directory]
+    return call_in_access_thread(lambda: {path: item for path, item in items if is_outside(item)}) if items else {}
 
 
-def _read_roots(path: Path) -> list[Path]:
+def select_present_roots(path: Path, roots: list[Path], lists_objects: bool) -> list[Path]:
+    """Returns those of the `roots` in the file `path` that exist. Without `lists_objects`, all of S3 count as such."""
+
+    def is_present(root: Path) -> bool:
+        if storage.is_remote(root) and not lists_objects:
+            return True
+        with contextlib.suppress(SparsemergeError):  # This process may lack the other run's credentials.
+            storage.update_listings([root])
+        record_access(storage.format_location(root))
+        if not (result := storage.is_present(root)) and lists_objects:
+            message = "%s, the data of another run, is unavailable, so its excluded files are not read; it is in %s"
+            logger.warning(message, storage.format_location(root), path)
+        return result
+
+    return call_in_access_thread(lambda: list(filter(is_present, roots)))
+
+
+def _read_file(path: Path) -> tuple[list[Path], bool]:
+    """Returns the arguments of store_roots."""
     try:
         content = json.loads(path.read_bytes())
         if (version := content["format_version"]) != FORMAT_VERSION:
             raise ValueError(f"its format version is {version}, expected {FORMAT_VERSION}")
-        return list(map(Path, content["roots"]))
+        return list(map(Path, content["roots"])), content.get("is_training", True)
     except (ValueError, LookupError, TypeError) as error:
         raise SparsemergeError(f"cannot read {path}: {error}; delete it") from error

@@ -8,6 +8,8 @@ from collections.abc import Iterable
 
 from lxml import etree
 
+from sparsemerge.documents.extraction import LimitError
+
 MAXIMUM_EXPANDED_BYTES = 512 << 20
 WORD_NAMESPACE = "http://schemas.openxmlformats.org/wordprocessingml/2006/main"
 STRICT_WORD_NAMESPACE = "http://purl.oclc.org/ooxml/wordprocessingml/main"
@@ -36,7 +38,7 @@ class Package:
         self._archive = zipfile.ZipFile(io.BytesIO(content))
         self._entries = {entry.filename.replace("\\", "/").lower(): entry for entry in self._archive.infolist()}
         if sum(entry.file_size for entry in self._entries.values()) > MAXIMUM_EXPANDED_BYTES:
-            raise ValueError(f"it expands to more than {MAXIMUM_EXPANDED_BYTES >> 20} MiB")
+            raise LimitError(f"it expands to more than {MAXIMUM_EXPANDED_BYTES >> 20} MiB")
 
     def parse_part(self, name: str) -> etree._Element | None:
         """Returns None if the part is missing or empty. Strict Open XML gets the Transitional namespace."""

@@ -207,7 +207,7 @@ class Selection:
                 "below --data, also pass those paths with --skip"
             )
         if self._unread_problems:
-            message = "%d excluded paths, such as %r, cannot be read as text, so a conversion of them is not recognized"
+            message = "%d excluded paths, such as %r, cannot be read as text, so their copies may not be recognized"
             logger.warning(message, len(self._unread_problems), self._unread_problems[0].location)
 
     def record_new_patterns(self) -> None:

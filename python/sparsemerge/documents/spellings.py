@@ -22,6 +22,7 @@ LEGACY_ENCODINGS = (
     *("koi8-u", "cp932", "euc_jp", "gb18030", "cp949", "cp950"),
 )
 REPLACEMENT = "\N{REPLACEMENT CHARACTER}"
+KEY_MARK, FALSE_TEXTS = "\0", ("no", "n", "false", "0")
 UNDECODED_BYTE = re.compile("[\udc80-\udcff]")
 NON_ASCII_RUN = re.compile(r"[^\0-\x7f]+")
 INVISIBLE_CHARACTER = regex.compile(r"\p{Default_Ignorable_Code_Point}")
@@ -111,12 +112,13 @@ def list_pattern_numbers(pattern: str) -> set[str]:
 def flatten_fields(fields: Iterable[tuple[object, object]], parent: str = "") -> Iterator[tuple[str, str]]:
     """Yields each scalar as text. The name of a nested one is its keys, joined by periods.
 
-    A key is also a value of its object, as in {"Acme": "buyer"}, unless it is an unset flag.
+    A key is also a value of its object, as in {"Acme": "buyer"}, unless it is an unset flag. Its name ends
+    with KEY_MARK.
     """
     for key, value in fields:
         name = f"{parent}{key}"
         if isinstance(value, dict):
-            yield from ((name, str(item_key)) for item_key, item in list_pairs(value) if item)
+            yield from ((name + KEY_MARK, str(item_key)) for item_key, item in list_pairs(value) if _is_set(item))
             yield from flatten_fields(list_pairs(value), f"{name}.")
         elif isinstance(value, list | tuple | set):
             yield from flatten_fields((name, item) for item in value)
@@ -124,6 +126,10 @@ def flatten_fields(fields: Iterable[tuple[object, object]], parent: str = "") ->
             yield name, str(value)
             if isinstance(value, str) and (nested := _parse_collection(value.strip())):
                 yield from flatten_fields([(name, nested)])
+
+
+def _is_set(value: object) -> bool:
+    return bool(value) and not (isinstance(value, str) and value.strip().lower() in FALSE_TEXTS)
 
 
 def parse_literal(text: str) -> object:

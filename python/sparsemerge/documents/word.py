@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 from lxml import etree
 
-from sparsemerge.documents.extraction import Doubt, Extraction, describe_hidden_text, parse_opaque_color
+from sparsemerge.documents.extraction import Doubt, Extraction, LimitError, describe_hidden_text, parse_opaque_color
 from sparsemerge.documents.package import Package, W, compile_xpath, get_value, remove_elements
 from sparsemerge.documents.symbol_fonts import decode_symbol, decode_symbols
 from sparsemerge.documents.word_layout import IS_CLIPPING, Containers, list_layout_doubts
@@ -147,7 +147,7 @@ class WordReader:
                 alternatives = [item for item in element if item.find(f".//{W}*") is not None]
                 return self._read_elements(alternatives[:1], properties)
             case "altChunk":
-                raise ValueError("it embeds another document; open it in Word and save it again")
+                raise LimitError("it embeds another document; open it in Word and save it again")
             case _ if element.getparent().tag == f"{W}r" and is_marked_hidden(properties):
                 self._hidden_count += sum(map(len, element.itertext(f"{W}t")))
                 return ""

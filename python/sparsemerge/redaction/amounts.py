@@ -49,6 +49,11 @@ OTHER_UNIT = (
     r"\s*(?:%|(?i:percent|per\s+cent|(?:business|calendar|working)\s|(?:day|week|month|year|hour|share|unit)s?\b"
     r"|(?:st|nd|rd|th)\b)|\p{Lu}\p{Ll}+\s+(?:\d{4}|Street|Road|Avenue)\b)"
 )
+# A citation such as "15 U.S.C. 78p", and a video's resolution.
+NO_PENCE = (
+    r"(?<!(?:\xa7|U\.?S\.?C\.?|\b(?i:section|clause|rule|article|paragraph|schedule|exhibit|form)s?)\s*)"
+    r"(?!(?:480|720|1080|1440|2160)p)"
+)
 # A table states its currency only once, so a figure with groups of thousands is an amount by itself.
 GROUPED_FIGURE = (
     r"(?<![\d.,])\d{1,3}(?:(?:(?:,\d\d)*(?:,\d{3})+|(?:['\u2019]\d{3})+)(?:\.\d+)?|(?:\.\d{3}){2,}(?:,\d+)?)(?![.,]?\d)"
@@ -100,7 +105,7 @@ class AmountPseudonymizer:
             rf"(?:{qualified_symbol}(?!\s?\.?\d)|{name}|\({symbol}\)))"
             rf"|\((?<=\b{bare_name}\s*\(){figure}(?={scale}\))"
             rf"|(?<figure>{GROUPED_FIGURE})"
-            rf"|(?<![\w.,]){figure}(?=p\b(?!\(|\.m))"  # Pence.
+            rf"|(?<![\w.,]){NO_PENCE}{figure}(?=p\b(?!\(|\.m))"  # Pence.
             # A second rate has the currency of the first, as in "$5 per share or 875 per unit".
             rf"|(?<![\w.,]){figure}(?={scale}\s+per\s(?!cent))"
             rf"(?<={symbol}\s?\d[^;:\n]{{0,60}}?\s(?:or|and)\s+[\d.,]+)"

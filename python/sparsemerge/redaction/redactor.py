@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 
 REDACTION_MARK = "[REDACTED]"
 # Increase it when the same settings give another text, so that every file is read again.
-RULES_VERSION = 3
+RULES_VERSION = 4
 # These values select a part of the chat template, or are types of JSON Schema. All other values are text.
 STRUCTURAL_VALUES: dict[str, tuple[object, ...]] = {
     "role": ("system", "user", "assistant", "tool", "ipython"),
