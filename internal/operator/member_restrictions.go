@@ -81,7 +81,8 @@ func isAwaitingInvitation(member protocol.MemberStatus) bool {
 }
 
 // repeatMissedSuspensions precedes an invitation, because a restore can be interrupted before repeatRestrictions, and leaves no
-// key valid. It returns the suspended invitees that the cluster lacks. For other members, the cluster is newer than the records.
+// key valid. It returns the suspended invitees that the cluster lacks or has revoked, which it can suspend only after their
+// invitation. For other members, the cluster is newer than the records.
 func (o *Operator) repeatMissedSuspensions(ctx context.Context, invitees []Invitee) (newNames []string, _ error) {
 	invitees = slices.DeleteFunc(slices.Clone(invitees), func(invitee Invitee) bool {
 		_, err := os.Stat(o.getRestrictionPath(invitee.Name, protocol.ActionSuspend))
@@ -96,7 +97,7 @@ func (o *Operator) repeatMissedSuspensions(ctx context.Context, invitees []Invit
 	}
 	for _, invitee := range invitees {
 		index := slices.IndexFunc(status.Members, func(member protocol.MemberStatus) bool { return member.Name == invitee.Name })
-		if index < 0 {
+		if index < 0 || status.Members[index].State == protocol.MemberRevoked {
 			newNames = append(newNames, invitee.Name)
 		} else if isAwaitingInvitation(status.Members[index]) {
 			if _, err := o.repeatRestriction(ctx, invitee.Name, protocol.ActionSuspend); err != nil {

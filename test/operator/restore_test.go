@@ -120,10 +120,13 @@ func TestMembersJoinAgainWithOneCommandAfterARestore(t *testing.T) {
 func TestInvitationsRepeatTheRestrictionsThatARestoreHasMissed(t *testing.T) {
 	t.Parallel()
 	c := startConsortium(t, 0)
-	for _, name := range []string{"active", "revoked", "suspended"} {
+	for _, name := range []string{"active", "revoked", "suspended", "readmitted"} {
 		c.enrolMember(name, name, "--contracts", "200")
 	}
+	c.runCommand("member", "revoke", "readmitted")
 	c.runCommand("cluster", "backup", "backup")
+	c.runCommand("member", "invite", "readmitted", "--reinvite")
+	c.runCommand("member", "suspend", "readmitted")
 	c.enrolMember("later", "later", "--contracts", "200")
 	c.runCommand("member", "revoke", "revoked")
 	c.runCommand("member", "suspend", "suspended")
@@ -138,9 +141,10 @@ func TestInvitationsRepeatTheRestrictionsThatARestoreHasMissed(t *testing.T) {
 
 	require.NotContains(t, c.runCommand("member", "invite", "--unjoined"), "revoked,")
 	c.runCommand("member", "invite", "later", "--contracts", "200")
+	c.runCommand("member", "invite", "readmitted", "--reinvite")
 	members := c.getMembersByName()
 	require.Equal(t, protocol.MemberRevoked, members["revoked"].State)
-	for name, isSuspended := range map[string]bool{"active": false, "suspended": true, "later": true} {
+	for name, isSuspended := range map[string]bool{"active": false, "suspended": true, "later": true, "readmitted": true} {
 		require.Equal(t, isSuspended, strings.Contains(members[name].Note, "suspended once it joins"), name)
 	}
 }
