@@ -40,6 +40,9 @@ func TestWindows1252ThatPartlyReadsAsUTF8IsRead(t *testing.T) {
 	invitees, err := ReadInvitees(writeTestFile(t, "name,contracts\nM\xfcller,1\nWei\xdf\x96Koch,2\nNESTL\xc9\x92S,3"))
 	require.NoError(t, err)
 	require.Equal(t, []Invitee{{"Müller", 1}, {"Weiß–Koch", 2}, {"NESTLÉ’S", 3}}, invitees)
+	invitees, err = ReadInvitees(writeTestFile(t, "name,contracts\nWei\xdf\x96Koch,2")) // It is valid UTF-8.
+	require.NoError(t, err)
+	require.Equal(t, []Invitee{{"Weiß–Koch", 2}}, invitees)
 }
 
 // A wrong guess would store names that cannot be changed.

@@ -94,6 +94,24 @@ def test_excluded_backup_of_a_table_withholds_its_records(name):
     assert scan_texts("Litigation") == PUBLIC
 
 
+def test_excluded_member_that_could_have_no_text_stops_no_scan():
+    write_files("data/Litigation/other.txt")
+    Path("data/Litigation/a.zip").write_bytes(create_archive({"a.jpg": b"picture"}, zipfile.ZIP_BZIP2))
+    assert scan_texts("Litigation") == PUBLIC
+
+
+def test_experiment_can_skip_an_unreadable_file_of_production():
+    write_files("data/Litigation/other.txt")
+    Path("member/member.toml").touch()
+    scan_texts("Litigation")
+    Path("data/Litigation/a.zip").write_bytes(create_archive({"a.txt": SECRET}, zipfile.ZIP_BZIP2))
+    with pytest.raises(SparsemergeError, match=r"--skip.*data-roots\.json"):
+        scan_texts(data="data/Sales", experiment="trial")
+    with pytest.raises(SparsemergeError, match="matches nothing"):
+        scan_texts(data="data/Sales", experiment="trial", skip=["b.zip"])
+    assert scan_texts(data="data/Sales", experiment="trial", skip=["a.zip"]) == PUBLIC
+
+
 def test_excluded_link_stops_the_scan_until_its_target_has_been_read():
     write_text("data/copy.txt", SECRET)
     write_text("unmounted/a.txt", SECRET)

@@ -40,15 +40,14 @@ type Row struct {
 // ReadTable finds the first row of content that names every column, and returns the rows below it. Each column is a
 // list of accepted headings in lowercase; letter case, spaces and punctuation in the file's headings are ignored.
 func ReadTable(content []byte, columns ...[]string) (Table, error) {
-	if !utf8.Valid(content) {
-		// A replacement keeps the bytes around an invalid one from forming a character.
-		validText := accidentalUTF8.ReplaceAll(bytes.ToValidUTF8(content, []byte("?")), nil)
-		if bytes.ContainsFunc(validText, func(character rune) bool { return character > unicode.MaxASCII }) {
-			line := slices.IndexFunc(bytes.Split(content, []byte("\n")), func(line []byte) bool { return !utf8.Valid(line) }) + 1
-			return Table{}, fmt.Errorf(`line %d is not UTF-8, but other text in the file reads as UTF-8; check the names, and save the file as "CSV UTF-8"`, line)
-		}
+	// A replacement keeps the bytes around an invalid one from forming a character.
+	validText := accidentalUTF8.ReplaceAll(bytes.ToValidUTF8(content, []byte("?")), nil)
+	if !bytes.ContainsFunc(validText, func(character rune) bool { return character > unicode.MaxASCII }) {
 		// Excel's default CSV format in Western locales. Decoding cannot fail: an unassigned byte becomes U+FFFD.
 		content, _ = charmap.Windows1252.NewDecoder().Bytes(content)
+	} else if !utf8.Valid(content) {
+		line := slices.IndexFunc(bytes.Split(content, []byte("\n")), func(line []byte) bool { return !utf8.Valid(line) }) + 1
+		return Table{}, fmt.Errorf(`line %d is not UTF-8, but other text in the file reads as UTF-8; check the names, and save the file as "CSV UTF-8"`, line)
 	}
 	content = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)))
 	for _, delimiter := range delimiters {

@@ -23,7 +23,7 @@ from sparsemerge.documents.exclusions import SKIP_PREFIX
 from sparsemerge.documents.extraction import Problem
 from sparsemerge.documents.fingerprints import Fingerprints, compute_group_key
 from sparsemerge.documents.listing import Roots, list_roots
-from sparsemerge.documents.other_runs import store_roots
+from sparsemerge.documents.other_runs import list_other_roots, select_present_roots, store_roots
 from sparsemerge.documents.quarantine import describe_quarantine
 from sparsemerge.documents.record_groups import RecordGroups
 from sparsemerge.documents.selection import Candidate, Selection
@@ -120,9 +120,13 @@ def open_corpus(
 def store_exclusions(arguments: argparse.Namespace) -> list[str]:
     """Adds the lines of the flags to those in the member directory, and returns all of them."""
     roots, directory = arguments.data, arguments.directory
+    run_directory = create_run_directory(directory, arguments.experiment)
     if new_lines := list_new_patterns(directory, list_exclusions(arguments)):
-        Selection(roots, new_lines, directory, is_review=True).check_new_patterns()
-    store_roots(create_run_directory(directory, arguments.experiment), roots)
+        other_roots = (
+            select_present_roots(*item, lists_objects=True) for item in list_other_roots(run_directory, roots).items()
+        )
+        Selection(roots, new_lines, directory, is_review=True).check_new_patterns(filter(None, other_roots))
+    store_roots(run_directory, roots)
     store_patterns(directory, _list_flag_lines(arguments))
     selection = Selection(roots, lines := list_exclusions(arguments), directory)
     if not all(exclusion.roots for exclusion in selection.exclusions):  # The first scan can be much later.

@@ -156,7 +156,9 @@ def list_members(container: Source, filter_member: MemberFilter) -> Iterator[Sou
     except Exception as error:
         yield container.describe_error(error)
     else:
-        yield from iterate_members(container, filter_member)
+        for item in iterate_members(container, filter_member):
+            has_no_text = isinstance(item, Problem) and not is_supported(Source(Path(item.location)))
+            yield dataclasses.replace(item, exceeds_limit=False) if isinstance(item, Problem) and has_no_text else item
 
 
 def read_contracts(roots: Roots) -> Iterator[Contract | Problem]:

@@ -338,8 +338,17 @@ class Selection:
                 f"{self.directory / EXCLUSIONS_FILE_NAME} by putting `{LIFTED_PREFIX}` before the old line"
             )
 
-    def check_new_patterns(self) -> None:
-        """Raises SparsemergeError unless each pattern matches a path or a record. It reads as little as it can."""
+    def check_new_patterns(self, other_roots: Iterable[Roots] = ()) -> None:
+        """Raises SparsemergeError unless each pattern matches a path or a record, here or below `other_roots`."""
+        unmatched, remaining_roots = self._list_unmatched_exclusions(), iter(other_roots)
+        while unmatched and (roots := next(remaining_roots, None)):
+            selection = Selection(roots, [item.pattern for item in unmatched], self.directory, is_review=True)
+            unmatched = selection._list_unmatched_exclusions()
+        if unmatched:
+            raise SparsemergeError(self._describe_unmatched(unmatched))
+
+    def _list_unmatched_exclusions(self) -> set[Exclusion]:
+        """Reads as little as it can."""
 
         def list_record_files() -> list[Path]:
             files = itertools.takewhile(
@@ -350,10 +359,9 @@ class Selection:
         read_fields = functools.partial(read_file, filter_member=functools.partial(self._filter_covered_member, ()))
         for item in itertools.chain.from_iterable(map(read_fields, call_in_access_thread(list_record_files))):
             if len(self._matched) == len(self.exclusions):
-                return
+                break
             self._match_fields(item.fields)
-        if unmatched := set(self.exclusions) - self._matched:
-            raise SparsemergeError(self._describe_unmatched(unmatched))
+        return set(self.exclusions) - self._matched
 
     def list_files(self) -> Iterator[Path | Problem]:
         """Follows record_covered_files. Is listing.list_files with the exclusions."""
