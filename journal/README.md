@@ -70,6 +70,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [Exclusions after a lost or restored directory](lost-exclusions.md)
 - [Members get only excerpts of manifests](manifest-excerpts.md)
 - [Reading a member's contracts](member-corpus.md)
+- [Reading tables, emails and names without guessing](reading-without-guessing.md)
 - [A member's policy](member-policy.md)
 - [Budgets across rounds and runs](privacy-budgets.md)
 - [The privacy unit](privacy-unit.md)
@@ -83,6 +84,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [The agent's time and memory](agent-performance.md)
 - [The agent's durable state](agent-state.md)
 - [Members that keep hours](announced-absence.md)
+- [Two sets of members](two-sets-of-members.md)
 - [Wrong gradients of fused attention](attention-gradients.md)
 - [Catching up from the newest version](catch-up.md)
 - [Discarding what was learned from withdrawn contracts](discarding-the-residual.md)
@@ -125,6 +127,8 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [The size of the source](source-size.md)
 - [Fixtures of the stored formats](stored-format-fixtures.md)
 - [Tests on a starved machine](tests-under-load.md)
+- [Are the checker and the changed tests as strict as the rules?](strictness-of-checks.md)
+- [Known limits without a fix](limits-without-a-fix.md)
 - [Benchmarks on a wide-area network](wide-area-benchmarks.md)
 
 ## Rounds and servers
@@ -132,6 +136,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [Aggregation](aggregation.md)
 - [A restore that cannot roll versions back](backup-and-restore.md)
 - [Blob transfer and the write path](blob-write-path.md)
+- [Which payloads a store keeps](payload-references.md)
 - [The codec in Go alone](codec-in-go.md)
 - [Concurrent runs](concurrent-runs.md)
 - [Speed of the coordinator](coordinator-speed.md)
