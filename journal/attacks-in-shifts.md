@@ -3,6 +3,18 @@
 **Question.** Does each attack keep 0.97 of the improvement while a third of the honest members are in shifts? [docs/screening.md](../docs/screening.md#results) has the figures and the command.
 The members in shifts leave after round 1, so that they miss the rounds in which an opposition shows best.
 
+## On CUAD
+
+The machine with 32 cores did not have `legal.jsonl`, so all eight attacks ran on CUAD, once with the earlier rules (*before*) and once with
+[confirmed oppositions](bug-minority-of-the-run-limits-honest-members.md) and [limits that end](bug-honest-limit-never-ends.md). These are test losses; the initial one is 4.279.
+
+| | None | `flip` | `bounded-flip` | `inflate` | `noise` | `spike` | `wide-spike` | `empty` | `deflate` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 3.5895 | 3.6001 | 3.6044 | 3.6010 | 3.6001 | 3.5995 | 3.5993 | 3.6031 | 3.5998 |
+| After | 3.5934 | 3.6002 | 3.6039 | 3.6008 | 3.6004 | 3.6007 | 3.5958 | 3.6013 | 3.6008 |
+
+The lowest share was 0.978 before and 0.985 after. That is no gain: the two runs without attackers differ by as much. Against the better of them, every attack keeps at least 0.978.
+
 ## `bounded-flip` misses the goal (open)
 
 On `legal.jsonl` it kept 0.939 on the test split and 0.962 on the validation split. Seven flippers were limited in rounds 6 to 25, and three never.
@@ -21,3 +33,8 @@ No honest member may be limited for the sake of this goal, so the allowance is u
 ## Repetition while half of the members are away
 
 Missing members raise the allowance for a repetition. In the fixture, two members with inflated noise among ten senders were limited in rounds 7 to 13, and in rounds 16 to 25 with ten more members away (five seeds).
+
+## Repeated data
+
+`quick data=cuad-2400.jsonl duration-seconds=2200 members=20 seed=1 size-spread=40`, without shifts, one run each: with two `bounded-flip` members it kept 0.990 on the test split and 0.979 on the validation split.
+Both were limited, and no honest member.
