@@ -72,6 +72,8 @@ func TestAmbiguousInviteesAreRefused(t *testing.T) {
 		"name,contracts\n,5":                 ":2: name",
 		"name,contracts\nA,1\nB,2\nA ,3":     `:4: name "A" is also on line 2`,
 		"name,contracts\nA,1\nA\u200b,3":     `is also on line 2`,
+		"name,contracts\nA,1\nTotal\u200b,1": "sum of other rows",
+		"name,contracts\n\u200b,5":           ":2: name",
 		"name,contracts\nA,1\nB,2\nTotal,3":  "sum of other rows",
 		"name,contracts\n\"A,1\nB,2\nC,3\n":  `missing " in quoted-field`,
 		"name,contracts\nA\x1b[31m,1\nB,2\n": "control character",

@@ -59,13 +59,13 @@ func ReadInvitees(path string) ([]Invitee, error) {
 
 func parseInvitee(row spreadsheet.Row, delimiter rune) (invitee Invitee, err error) {
 	invitee.Name = NormalizeName(row.Cells[0])
-	if err := protocol.ValidateName(invitee.Name); err != nil {
+	if err := protocol.ValidateName(getVisibleName(invitee.Name)); err != nil {
 		return invitee, errors.New(getRefusalMessage(err))
 	}
 	if strings.ContainsRune(invitee.Name, unicode.ReplacementChar) {
 		return invitee, fmt.Errorf(`name %q has an undecodable character; save the file as "CSV UTF-8"`, invitee.Name)
 	}
-	if totalPattern.MatchString(invitee.Name) {
+	if totalPattern.MatchString(getVisibleName(invitee.Name)) {
 		return invitee, fmt.Errorf("%q looks like a sum of other rows; delete the row, or invite a member of that name by itself", invitee.Name)
 	}
 	if invitee.ContractCount, err = spreadsheet.ParseCount(row.Cells[1], delimiter); err != nil {

@@ -9,6 +9,7 @@ import shutil
 import sqlite3
 from email.message import EmailMessage
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from document_files import create_archive
@@ -27,6 +28,7 @@ from test_excluded_text import (
 from test_exclusions import EXCLUSIONS_PATH, PUBLIC, enter_directory, scan_texts, write_files
 
 from sparsemerge.agent.send_barrier import SendBarrier
+from sparsemerge.commands import train
 from sparsemerge.commands.corpus_monitor import monitor_corpus
 from sparsemerge.commands.scan import store_exclusions
 from sparsemerge.documents import storage
@@ -125,6 +127,30 @@ def test_missing_data_of_another_run_stops_no_scan_and_is_read_when_it_returns(c
     write_text("unmounted/Litigation/b.txt", SECRET)
     Path("unmounted").rename("trial")
     assert scan_texts() == PUBLIC
+
+
+def test_other_command_keeps_the_roots_of_the_trainer():
+    write_files("other/a.txt")
+    Path("member/member.toml").touch()
+    train._store_restrictions(create_arguments(epsilon=None, no_epsilon=False), Path("member"), mock.Mock())
+    scan_texts(data="other")  # As sparsemerge-adapt does.
+    assert json.loads(Path("member/data-roots.json").read_text())["roots"] == [os.path.realpath("data")]
+
+
+def test_data_of_another_run_is_accessed_only_for_a_new_pattern(monkeypatch):
+    def record_status(path, **options):
+        accessed_paths.append(os.fsdecode(path))
+        return lstat(path, **options)
+
+    write_files("data/Litigation/a.txt", "mount/a.txt")
+    Path("member/member.toml").touch()
+    scan_texts(data="mount", experiment="trial")
+    scan_texts("Litigation")
+    accessed_paths, lstat = [], os.lstat
+    monkeypatch.setattr(os, "lstat", record_status)
+    monkeypatch.setattr("sparsemerge.documents.corpus.select_present_roots", None)
+    assert scan_texts() == PUBLIC
+    assert accessed_paths and not [path for path in accessed_paths if path.endswith("/mount")]
 
 
 def interrupt_reading(items, *arguments):

@@ -12,11 +12,13 @@ import zlib
 from pathlib import Path
 
 import pytest
+from scan_arguments import create_arguments
 from test_containers import create_archive
-from test_excluded_text import SECRET, write_text
+from test_excluded_text import SECRET, generate_secret, write_text
 from test_exclusions import PUBLIC, enter_directory, scan_texts
 from test_tables import FORMATTERS, format_csv, format_parquet, read_items, run_review
 
+from sparsemerge.commands.scan import open_corpus
 from sparsemerge.documents import contracts, exclusions
 from sparsemerge.documents.contracts import Contract
 from sparsemerge.documents.exclusions import Exclusion, PathMatcher
@@ -314,6 +316,28 @@ def test_directory_is_no_system_prompt_or_template_variable(suffix):
 )
 def test_pattern_for_a_directory_does_not_match_the_schema_of_an_object(pattern, meta, expected_count):
     assert len(list_used_texts("a.jsonl", json.dumps({"meta": meta, "text": "a"}), pattern)) == expected_count
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".json", ".jsonl"])
+def test_only_the_directories_right_above_a_table_are_partitions(suffix):
+    Path(directory := "tenant=AcmeLegal/contract=K1/export/year=2027/month=1").mkdir(parents=True)
+    (contract,) = read_items(f"{directory}/a{suffix}", FORMATTERS[suffix]([{"text": "a"}]))
+    assert (contract.group, contract.fields) == (None, (("year", "2027"), ("month", "1")))
+
+
+def test_held_out_records_stay_held_out_when_a_new_reader_finds_their_contract(monkeypatch):
+    def list_held_out_keys():
+        with open_corpus(create_arguments()) as corpus:
+            return corpus.list_passages(is_held_out=True)
+
+    records = [{"Contract": index // 3, "text": generate_secret(index, 40)} for index in range(150)]
+    Path("data/a.jsonl").write_bytes(FORMATTERS[".jsonl"](records))
+    with monkeypatch.context() as context:
+        context.setattr(contracts, "list_groups", lambda fields: [])
+        context.setattr("sparsemerge.documents.corpus_scan.READER_VERSION", 0)
+        assert (expected := list_held_out_keys())
+    for _ in range(2):
+        assert set(list_held_out_keys()) >= set(expected)
 
 
 def test_unused_system_prompt_is_reported_once():

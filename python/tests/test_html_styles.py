@@ -43,6 +43,7 @@ from sparsemerge.documents.html import extract_html_text
         (".a{-webkit-text-fill-color:white;color:black}", "<p class=a>secret<p>kept"),
         ("", "<progress value=1>sec</progress><meter value=1>ret</meter>kept"),
         ("", "<math><semantics><mi>kept</mi><annotation>sec</annotation><annotation-xml>ret</annotation-xml></math>"),
+        ("", "<math><mphantom><mi>secret</mi></mphantom></math>kept"),
         ("", "kept<div style='MSO-Element: comment'>secret</div>"),
         ("tbody .a{display:none}", "<table><tr><td class=a>secret<td>kept</table>"),
         ("", "<script>function msoCommentShow(c){c.style.top=0}</script>kept<div class=msocomtxt>secret</div>"),

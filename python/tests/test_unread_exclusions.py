@@ -1,6 +1,7 @@
 """An excluded file whose text is unknown still withholds its copies, or stops the trainer."""
 
 import contextlib
+import errno
 import json
 import zipfile
 from pathlib import Path
@@ -110,6 +111,36 @@ def test_experiment_can_skip_an_unreadable_file_of_production():
     with pytest.raises(SparsemergeError, match="matches nothing"):
         scan_texts(data="data/Sales", experiment="trial", skip=["b.zip"])
     assert scan_texts(data="data/Sales", experiment="trial", skip=["a.zip"]) == PUBLIC
+
+
+def test_table_beyond_a_limit_stops_each_scan_only_with_a_pattern_for_fields():
+    write_files("data/Litigation/other.txt")
+    record = json.dumps({"client": "Acme", "text": SECRET})
+    Path("data/2019.zip").write_bytes(create_archive({"a.jsonl": record}, zipfile.ZIP_BZIP2))
+    Path("data/2025.jsonl").write_text(json.dumps({"client": "Acme", "text": "Fee"}))
+    assert scan_texts("Litigation") == PUBLIC | {"Fee"}
+    assert not any(Selection(Path("data"), ["Litigation"], Path("member"), is_review=True).iterate_unread_files())
+    for _ in range(2):
+        with pytest.raises(SparsemergeError, match=r"2019\.zip/a\.jsonl.*--skip"):
+            scan_texts("client=Acme")
+    assert scan_texts(skip=["2019.zip"]) == PUBLIC
+
+
+def test_inaccessible_excluded_file_of_an_unsupported_format_stops_the_scan_only_if_it_is_a_backup(monkeypatch):
+    def open_file(path):
+        if "Litigation" in path.parts:
+            raise PermissionError(errno.EACCES, "archived")
+        return path.open("rb")
+
+    write_files("data/Litigation/a.mp4")
+    with monkeypatch.context() as context:
+        context.setattr("sparsemerge.documents.storage.open_file", open_file)
+        assert scan_texts("Litigation") == PUBLIC
+        write_files("data/Litigation/a.docx.bak")
+        with pytest.raises(SparsemergeError, match=r"1 excluded paths.*a\.docx\.bak"):
+            scan_texts()
+    Path("data/copy.txt").write_text("data/Litigation/a.mp4")
+    assert scan_texts() == PUBLIC
 
 
 def test_excluded_link_stops_the_scan_until_its_target_has_been_read():

@@ -117,7 +117,7 @@ def open_corpus(
         yield corpus
 
 
-def store_exclusions(arguments: argparse.Namespace) -> list[str]:
+def store_exclusions(arguments: argparse.Namespace, is_training: bool = False) -> list[str]:
     """Adds the lines of the flags to those in the member directory, and returns all of them."""
     roots, directory = arguments.data, arguments.directory
     run_directory = create_run_directory(directory, arguments.experiment)
@@ -126,7 +126,7 @@ def store_exclusions(arguments: argparse.Namespace) -> list[str]:
             select_present_roots(*item, lists_objects=True) for item in list_other_roots(run_directory, roots).items()
         )
         Selection(roots, new_lines, directory, is_review=True).check_new_patterns(filter(None, other_roots))
-    store_roots(run_directory, roots)
+    store_roots(run_directory, roots, is_training)
     store_patterns(directory, _list_flag_lines(arguments))
     selection = Selection(roots, lines := list_exclusions(arguments), directory)
     if not all(exclusion.roots for exclusion in selection.exclusions):  # The first scan can be much later.

@@ -155,7 +155,7 @@ def _store_restrictions(arguments: argparse.Namespace, run_directory: Path, barr
             store_own_budget(arguments.directory, Budget(arguments.epsilon))
         elif arguments.no_epsilon:
             release_unknown_budget(arguments.directory)
-        store_exclusions(arguments)
+        store_exclusions(arguments, is_training=True)
 
 
 def _train_in_runs(arguments: argparse.Namespace, barrier: SendBarrier) -> None:

@@ -5,6 +5,7 @@ import errno
 import functools
 import hashlib
 import io
+import itertools
 import json
 import re
 import stat
@@ -45,7 +46,6 @@ SYMBOL_BULLET = "\uf0b7"  # Some writers omit its font.
 # R, pandas, Spark and databases write these for a missing value.
 MISSING_GROUPS = ("", "NA", "N/A", "NaN", "nan", "<NA>", "NULL", "\\N", "__HIVE_DEFAULT_PARTITION__")
 BACKUP_SUFFIX = re.compile(r"(?:~|\.[^.~]*)$")
-PARTITION_DIRECTORY = re.compile(r"(?<![^/])([^/=]+)=([^/]*)/")
 UNUSED_SYSTEM_DETAIL = '"system" is not used beside the strings "prompt" and "completion"; put it in "prompt"'
 # Change it when the readers yield further members or parts of a container, because no review has shown those.
 CONTAINER_KEY_PREFIX = b"container 2\0"
@@ -193,13 +193,18 @@ def _create_file_approval(source: Source, version: tuple[int, ...] | None = None
 
 def _read_unsupported_file(source: Source, filter_member: MemberFilter) -> Iterator[Contract | Problem]:
     """With `needs_checksum`, a backup such as a.jsonl.bak is also read under its original name."""
-    content = source.read_content() if source.needs_checksum or source.member_names else None
+    original = Source(source.path, (BACKUP_SUFFIX.sub("", source.path.name),), expansion_limit=MAXIMUM_CONTRACT_BYTES)
+    try:
+        content = source.read_content() if source.needs_checksum or source.member_names else None
+    except OSError as error:  # An inaccessible video must not stop the trainer. The next scan tries it again.
+        problem = source.describe_error(error)
+        yield dataclasses.replace(problem, is_temporary=problem.is_temporary and is_supported(original))
+        return
     checksum = format_checksum(len(content), zlib.crc32(content)) if content else ""
     problem = source.create_problem("unsupported", "save it as .docx, .odt, .rtf, .pdf, .html, .txt or .jsonl")
     yield dataclasses.replace(problem, checksum=checksum)
-    original = Source(source.path, (BACKUP_SUFFIX.sub("", source.path.name),), content or b"")
     if source.needs_checksum and content and is_supported(original):
-        yield from read_file(dataclasses.replace(original, expansion_limit=MAXIMUM_CONTRACT_BYTES), filter_member)
+        yield from read_file(dataclasses.replace(original, content=content), filter_member)
 
 
 def _read_document(source: Source) -> Iterator[Contract | Problem]:
@@ -239,12 +244,22 @@ def _check_contract(location: str, contract: Contract) -> Contract | Problem:
     return contract
 
 
+def _list_partitions(source: Source) -> Fields:
+    """Returns the columns that a partitioned data set has in the names of its directories. They are never trained on.
+
+    Except for Parquet, only the innermost run of such names counts, because the others can be above --data.
+    """
+    names = Path(source.location).absolute().parent.parts
+    if not source.has_suffix(".parquet"):
+        names = tuple(itertools.takewhile(lambda name: "=" in name, reversed(names)))[::-1]
+    pairs = (name.split("=", 1) for name in names if "=" in name[1:])
+    return tuple((urllib.parse.unquote(name).lower(), urllib.parse.unquote(value)) for name, value in pairs)
+
+
 def _read_records(source: Source) -> Iterator[Contract | Problem]:
     version = None if source.member_names else _get_version(source)
     file_location, has_system_problem = source.location, False
-    # A partitioned data set has some columns only in the names of its directories. Those are never trained on.
-    pairs = PARTITION_DIRECTORY.findall(file_location)
-    partitions = tuple((urllib.parse.unquote(name).lower(), urllib.parse.unquote(value)) for name, value in pairs)
+    partitions = _list_partitions(source)
     row, get_approval = None, functools.cache(lambda: _create_file_approval(source, version))
     for row in iterate_rows(source):
         if isinstance(row, Problem):

@@ -121,7 +121,9 @@ class Corpus(CorpusDatabase):
         selection, read_roots = Selection(roots, lines, self.directory), dict[str, list[Path]]()  # By setting.
         for path, items in list_other_roots(self.path.parent, roots).items() if selection.exclusions else ():
             name = f"roots of {path.relative_to(self.directory)}"
-            if self.get_setting(name) == compute_revision(select_present_roots(path, items, lists_objects=False)):
+            if (revision := self.get_setting(name)) == compute_revision(items):  # Their mount may hang.
+                continue
+            if revision == compute_revision(select_present_roots(path, items, lists_objects=False)):
                 continue
             read_roots[name] = select_present_roots(path, items, lists_objects=True)
             try:

@@ -86,7 +86,11 @@ def _hold_out_known_contracts(database: CorpusDatabase, objective: str) -> None:
     query = """SELECT digest, objective, group_key, substr(content, 1, 8)
         FROM contracts NOT INDEXED CROSS JOIN fingerprints ON contract = id WHERE is_held_out IS NULL"""
     for row in execute(query) if absent_digests else ():
-        if (digest := absent_digests.pop(_compute_identity(*row), None)) is not None:
+        # An earlier reader may have missed its "contract".
+        identities = (_compute_identity(row[0], row[1], group_key, row[3]) for group_key in (row[2], row[0]))
+        if (
+            digest := next((absent_digests.pop(item) for item in identities if item in absent_digests), None)
+        ) is not None:
             query = "UPDATE OR IGNORE evaluation_contracts SET digest = ?, group_key = ? WHERE digest = ?"
             execute(query, [row[0], row[2], digest])
     execute(f"""UPDATE contracts SET is_held_out = {EVALUATION}

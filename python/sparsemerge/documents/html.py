@@ -31,7 +31,7 @@ DOCTYPE = re.compile(r"<!doctype[^<>]*>|$", re.IGNORECASE)
 HIDDEN_ELEMENTS = (
     "//del | //s | //strike | //template | //noscript | //noembed | //iframe | //canvas | //video | //audio | //object"
     " | //svg | //*[@hidden or @popover] | //dialog[not(@open)] | //xml | //progress | //meter"
-    " | //*[local-name() = 'annotation' or local-name() = 'annotation-xml']"
+    " | //*[local-name() = 'annotation' or local-name() = 'annotation-xml' or local-name() = 'mphantom']"
     " | //option[not(@selected)][preceding-sibling::option or not(parent::select) or ../option/@selected]"
     " | //*[starts-with(@class, 'msocom')]"
     " | //*[contains(translate(@style, 'MSOELNTC ', 'msoelntc'), 'mso-element:comment')]"

@@ -19,27 +19,33 @@ logger = logging.getLogger(__name__)
 FILE_NAME, FORMAT_VERSION = "data-roots.json", 1
 
 
-def store_roots(run_directory: Path, roots: Roots, is_training: bool = True) -> None:
-    """Precedes the first reading of excluded files. A scan without training keeps those of an earlier trainer."""
+def store_roots(run_directory: Path, roots: Roots, is_training: bool) -> None:
+    """Precedes the first reading of excluded files. A command other than the trainer keeps those of a trainer."""
     path = run_directory / FILE_NAME
     if is_training or not (path.exists() and _read_file(path)[1]):
-        locations = [str(root.absolute()) for root in list_roots(roots)]
-        content = {"format_version": FORMAT_VERSION, "roots": locations, "is_training": is_training}
+        content = {"format_version": FORMAT_VERSION, "roots": _resolve_roots(roots), "is_training": is_training}
         replace_file(path, json.dumps(content).encode())
 
 
 def list_other_roots(run_directory: Path, roots: Roots) -> dict[Path, list[Path]]:
     """Returns those of each other run, stopped or not, by their file, unless they are all inside `roots`."""
-
-    def is_outside(other_roots: list[Path]) -> bool:
-        record_access(", ".join(map(storage.format_location, other_roots)))
-        real_roots = list(map(os.path.realpath, list_roots(roots)))
-        return not all(any(is_inside(os.path.realpath(path), root) for root in real_roots) for path in other_roots)
-
     directory = find_member_directory(run_directory)
     paths = sorted([*directory.glob(FILE_NAME), *directory.glob(f"{EXPERIMENTS_NAME}/*/{FILE_NAME}")])
     items = [(path, _read_file(path)[0]) for path in paths if path.parent != run_directory]
-    return call_in_access_thread(lambda: {path: item for path, item in items if is_outside(item)}) if items else {}
+    real_roots = _resolve_roots(roots) if items else []
+    return {
+        path: other_roots
+        for path, other_roots in items
+        if not all(any(is_inside(str(item), root) for root in real_roots) for item in other_roots)
+    }
+
+
+def _resolve_roots(roots: Roots) -> list[str]:
+    def resolve_root(root: Path) -> str:
+        record_access(storage.format_location(root))
+        return os.path.realpath(root)
+
+    return call_in_access_thread(lambda: list(map(resolve_root, list_roots(roots))))
 
 
 def select_present_roots(path: Path, roots: list[Path], lists_objects: bool) -> list[Path]:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from sparsemerge.documents.exclusions import Exclusion
 
 # Increase it when a reader yields other texts or fields: exclusions and corpora then read their files again.
-READER_VERSION = 3
+READER_VERSION = 4
 
 
 class ReadingSettings(NamedTuple):

@@ -122,7 +122,7 @@ class Selection:
         )
         self._matched, self._shared_names = set[Exclusion](), dict[str, SharedNames]()
         self._unread_problems: list[Problem] = []  # Of covered files and directories.
-        self._table_problems: list[Problem] = []  # The temporary ones of the other tables and containers.
+        self._table_problems: list[Problem] = []  # Of the other tables and containers, unless they are damaged.
         # The files that record_covered_files could not read completely, so that any of their records may match.
         self.incomplete_files = set[Path]()
         # The outermost covered paths that iterate_unread_files has visited, and whether any may have another path.
@@ -197,7 +197,7 @@ class Selection:
         files = list(self._list_unread_files() if files is None else files)
         while self._store_texts(files):  # The other records of a newly excluded "contract" can be in any table.
             files = self._collect_unread_files(may_have_excluded_text)
-        if any(FIELD_IDENTITY in item.identities for item in self.exclusions):
+        if self._has_field_pattern():
             self._unread_problems += self._table_problems
         self._unread_problems = list({str(problem): problem for problem in self._unread_problems}.values())
         if problems := [problem for problem in self._unread_problems if problem.is_temporary or problem.exceeds_limit]:
@@ -254,16 +254,17 @@ class Selection:
         results = read_files(
             (source.path if is_supported(source) else source for source in sources), lambda item: item, filter_member
         )
-        save_time = time.monotonic()
+        save_time, limited_readings = time.monotonic(), Readings()
         for file, (path, items) in zip(files, _report_progress(results, "excluded files", len(files)), strict=True):
             covers, is_complete = {item for item in self.exclusions if item.pattern in file.covers}, True
-            group_digest, has_groups = self._group_digest, False
+            group_digest, has_groups, exceeds_limit = self._group_digest, False, False
             for item in items:
                 exclusions = covers | {match for match in self._match_fields(item.fields) if not match.is_skip}
                 for exclusion in exclusions - covers:
                     exclusion.identities.add(FIELD_IDENTITY)
                 if isinstance(item, Problem):
-                    self._table_problems += [item] * item.is_temporary
+                    self._table_problems += [item] * (item.is_temporary or item.exceeds_limit)
+                    exceeds_limit |= item.exceeds_limit
                     is_complete &= not (item.is_retried(path) or (exclusions and item.exceeds_limit))
                     self._unread_problems += [item] if exclusions and item.kind in KINDS_WITHOUT_TEXT else []
                 has_groups |= bool(groups := list_groups(item.fields))
@@ -277,13 +278,19 @@ class Selection:
             if is_complete:
                 settings = get_settings(file.covers, has_records(path), is_container(path))
                 settings = settings._replace(group_digests=frozenset([group_digest] * has_groups))
-                readings[file.version] = self._readings[file.version] = settings
+                (limited_readings if exceeds_limit else readings)[file.version] = settings
             else:
                 self.incomplete_files.add(path)
+            if file is files[-1] and not self._has_field_pattern():  # Otherwise each scan must stop at those files.
+                readings |= limited_readings
             if time.monotonic() - save_time > SAVE_INTERVAL_SECONDS or file is files[-1]:
+                self._readings.update(readings)
                 self._save_exclusions(new_texts, readings)
                 save_time, new_texts, readings = time.monotonic(), [], {}
         return has_new_groups
+
+    def _has_field_pattern(self) -> bool:
+        return any(FIELD_IDENTITY in exclusion.identities for exclusion in self.exclusions)
 
     def _has_current_groups(self, reading: ReadingSettings) -> bool:
         return all(digest == self._group_digest for digest in reading.group_digests)
