@@ -26,7 +26,7 @@ They are slow members, at 0.27 and 0.47 of the highest speed, so noise is most o
 | Option | Result |
 | --- | --- |
 | A lower allowance | Not built: at 0.75, [95% of persistently opposed honest members](screening-small-rosters.md#which-correlation-is-realistic) were limited. A recorded honest member had -1.35 beside 1.0, which is more opposed than these flippers |
-| Judge the mean of a member's first 32 updates | Not built, and the next thing to try: these flippers oppose from their first update, and honest offsets took over 20 rounds to develop |
+| Judge the mean of a member's first updates | Computed from the recording, and not built. Over 24 updates the two had means of -1.34 and -1.01. A threshold of 1.25 catches one, and 1% of the persistently opposed honest members; a threshold of 1 catches both, and 9.5% |
 
 No honest member may be limited for the sake of this goal, so the allowance is unchanged. `TestASlowFlipperIsLimited` is an expected failure.
 

@@ -18,4 +18,8 @@ The coordinator breaks ties at random. The table uses random ties, except for on
 
 The mean round of detection was the same in all four rows.
 
+**The fix caused a bug,** which an independent model found on real agents. At a quorum of 50% or less the same groups take turns, so no member ever meets half of the others, and no flipper was limited.
+The earlier rule applies there, and with it this bug (`TestAFlipperIsLimitedIfTheSameGroupsTakeTurns`; `TestAMinorityGetsNoHonestMemberLimitedAtAQuorumOfHalf` is an expected failure).
+Mixing the groups would cure both, but costs members that missed the last round their priority. It was not built.
+
 **Test.** `TestAMinorityThatIsMostOfARoundGetsNoHonestMemberLimited`. The coalitions of over a quarter in `TestSignFlippersAreLimitedAndNeverRegainTheirWeight` now have random ties.

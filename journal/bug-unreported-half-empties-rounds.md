@@ -10,7 +10,13 @@ Smaller residuals left rounds empty, and larger ones were clipped. 0.6.0 followe
 **Wrong guess.** The first fix also followed larger reports, which [let a minority widen the bounds](bug-minority-alone-sets-step.md). Nine honest members that train alone from the start send the same as nine hostile ones, so their large updates stay clipped.
 
 **A second cause.** While half had not reported, one report near the estimate still pinned the step. The correction applied only after an empty round, so every second round was empty.
-Applying it in every round would make the smallest member set the step of a run with four members. It now always applies, but after a saved round it allows a step of ten times the magnitude that `minimum_updates` members reach.
-That leaves their updates twice the entries that they need, and changes no other run.
+Applying it in every round would make the smallest member set the step of a run with four members. While half have no report, it now also applies after a saved round, but allows a step of ten times the magnitude that `minimum_updates` members reach.
+That leaves their updates twice the entries that they need.
+
+**Wrong guess.** At first it applied in every run. An independent model showed that two of six members then collapsed the step once an honest one was away, because the minimum needed one of them.
+It now also needs most of the members in contact (`TestSmallReportsOfANeededMinorityDoNotLowerTheStepOfSavedRounds`).
+
+**Left.** The same model kept rounds empty in turns with ready members that never report. Ignoring them once they leave the quorum let a minority lower the step eightfold before the honest members had begun,
+so it was not kept (`TestReadyMembersWithoutAReportEmptyNoRound`, an expected failure).
 
 **Tests.** `TestTheBoundsFollowThePresentMembersOnlyDownwardsIfTheOthersNeverReport`, `TestOneLargeReportEmptiesNoRoundIfHalfNeverReport`.

@@ -26,7 +26,9 @@ func CountScreenedMembers(state *round.State, run *round.Run) screening.Populati
 	members := state.ListRunMembers(run)
 	totalCount := len(members)
 	members = slices.DeleteFunc(members, run.Screening.State.IsWeightLimited)
-	return screening.Population{MemberCount: len(members), Senders: listSenders(run, members), LimitedCount: totalCount - len(members)}
+	return screening.Population{
+		MemberCount: len(members), Senders: listSenders(run, members), LimitedCount: totalCount - len(members), HasDisjointRounds: run.Settings.QuorumPercent <= 50,
+	}
 }
 
 // ListExpectedSenders returns the members of which minimumUpdates must keep their full weight. As in PlanCorrection, it

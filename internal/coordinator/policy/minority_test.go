@@ -1,6 +1,7 @@
 package policy_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 // attendance is what a member does for some rounds.
@@ -138,6 +140,42 @@ func TestOneLargeReportEmptiesNoRoundIfHalfNeverReport(t *testing.T) {
 	for index := range 12 {
 		require.True(t, s.runRound() || index < 2, "round %d is empty", index+1)
 	}
+}
+
+// The minimum of 4 needs one of the two hostile members, whose updates are full.
+func TestSmallReportsOfANeededMinorityDoNotLowerTheStepOfSavedRounds(t *testing.T) {
+	s := newSimulatedRun(t, 1, 6)
+	s.run.Settings.Learning.AnnealFraction, s.run.Settings.Learning.Gain, s.falseEntryCount = 0, 3, simulatedParameterCount
+	s.setSenders(3, 4, 5, 6)
+	s.falseReports = map[uint32]round.Statistics{1: {Magnitude: 1e-9, Norm: 1}, 2: {Magnitude: 1e-9, Norm: 1}}
+	s.openRound()
+	for range 4 {
+		require.True(t, s.runRound())
+	}
+	expected := s.run.Round.Descriptor.Plan.Step
+	announceAbsence(s.state, 6)
+	for range 4 {
+		require.True(t, s.runRound())
+		require.Greater(t, s.run.Round.Descriptor.Plan.Step, expected/2)
+	}
+}
+
+// Eleven of 20 members never report, and eight of them are ready. One reports about the estimate, and eight far less.
+func TestReadyMembersWithoutAReportEmptyNoRound(t *testing.T) {
+	s := newSimulatedRun(t, 1, 20)
+	s.openRound()
+	announceAbsence(s.state, 18)
+	for member := range uint32(8) {
+		s.deviations[member+1] = typicalDeviation / 500
+	}
+	s.deviations[9] = typicalDeviation
+	var err error
+	for index := range 20 {
+		if !s.runRound() && index >= 10 {
+			err = fmt.Errorf("round %d is empty", index+1)
+		}
+	}
+	knownbug.ExpectFailure(t, "Rounds can be empty in turns", err)
 }
 
 // The partitions of the first phase never change, like LoRA's A while B is 0.

@@ -12,30 +12,35 @@ import (
 // largestStepRatio is the step, over an update's magnitude, at which the update keeps twice the entries of a nearly empty one.
 const largestStepRatio = nearlyEmptyDivisor / 2
 
-// computeLimit returns the weight and the magnitude that minimumUpdates of the members in contact reach. The medians' step
-// would leave much smaller updates nearly empty in every round; see journal/bugs-rounds.md. After a round that has saved, the
-// step may be up to largestStepRatio times that magnitude, or the smallest member of a small run would set it. A missing
-// report limits nothing, or the first to report would set the limit.
+// computeLimit returns the weight that minimumUpdates of the members in contact reach and, after an empty round, their
+// magnitude. The medians' step would leave much smaller updates nearly empty in every round; see
+// journal/bugs-rounds.md. A missing report limits nothing, or the first to report would set the limit.
+//
+// While half of the run's members have no report, the medians follow the recipe's estimate. The magnitude of most of
+// those in contact then also limits the step after a round that has saved; see journal/bug-unreported-half-empties-rounds.md.
 func computeLimit(run *round.Run, next *round.Round, minimumUpdates int) (limit recipe.Statistics) {
 	var weights []uint32
 	var magnitudes []float64
-	for member, weight := range next.Roster {
+	unreportedCount := 0
+	for _, member := range next.Members.ListMembers() {
 		participant := run.Participants[member]
-		if participant.IsAbsent || next.Limited.HasMember(member) {
-			continue
-		}
 		magnitude := float64(participant.Statistics.Magnitude)
 		if participant.Statistics == (round.Statistics{}) {
 			magnitude = math.Inf(1)
+			unreportedCount++
 		}
-		weights, magnitudes = append(weights, weight), append(magnitudes, magnitude)
+		if next.Roster[member] > 0 && !participant.IsAbsent && !next.Limited.HasMember(member) {
+			weights, magnitudes = append(weights, next.Roster[member]), append(magnitudes, magnitude)
+		}
 	}
 	if len(weights) < minimumUpdates {
 		return limit
 	}
-	limit.Weight, limit.Magnitude = findLargest(weights, minimumUpdates), findLargest(magnitudes, minimumUpdates)
-	if run.LastPublication == nil || run.LastPublication.SavedCount > 0 {
-		limit.Magnitude *= max(1, largestStepRatio/run.Settings.Learning.StepRatio)
+	limit.Weight = findLargest(weights, minimumUpdates)
+	if run.LastPublication != nil && run.LastPublication.SavedCount == 0 {
+		limit.Magnitude = findLargest(magnitudes, minimumUpdates)
+	} else if 2*unreportedCount >= next.Members.CountMembers() {
+		limit.Magnitude = findLargest(magnitudes, min(minimumUpdates, (len(magnitudes)+1)/2)) * max(1, largestStepRatio/run.Settings.Learning.StepRatio)
 	}
 	return limit
 }

@@ -75,6 +75,14 @@ func TestAMinorityThatIsMostOfARoundGetsNoHonestMemberLimited(t *testing.T) {
 	}
 }
 
+func TestAFlipperIsLimitedIfTheSameGroupsTakeTurns(t *testing.T) {
+	t.Parallel()
+	for percent, memberCount := range map[int]int{50: 16, 25: 32} {
+		result := scenario{memberCount, 1, 30, scaleGradient(-0.6, -0.6), scaleGradient(0.6, 0.6)}.runShift(t, 1, 1, shift{quorumPercent: percent, hasRandomTies: true})
+		require.Equal(t, []uint32{0}, slices.Sorted(maps.Keys(result)), "quorum of %d%%", percent)
+	}
+}
+
 func TestFlippersAreLimitedWhileAThirdOfTheHonestMembersIsAway(t *testing.T) {
 	t.Parallel()
 	result := scenario{21, 3, 24, getFlippedValue, getHonestValue}.runShift(t, 1, 1, shift{silentCount: 9})

@@ -1,6 +1,7 @@
 package screening_test
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -77,6 +78,8 @@ type shift struct {
 	awayCount, awayRound, departedCount, departureRound int
 	// hasRandomTies orders members that have waited equally long at random, as the coordinator does.
 	hasRandomTies bool
+	// quorumPercent is 60 if it is 0.
+	quorumPercent int
 }
 
 // runShift is runRounds with absences.
@@ -116,7 +119,7 @@ func (s scenario) runShift(t *testing.T, seed uint64, decay float32, absences sh
 			random.Shuffle(len(roster), func(i, j int) { roster[i], roster[j] = roster[j], roster[i] })
 		}
 		slices.SortStableFunc(roster, func(a, b uint32) int { return lastSavedRounds[a] - lastSavedRounds[b] })
-		quorum := roster[:(len(roster)*60+99)/100]
+		quorum := roster[:(len(roster)*cmp.Or(absences.quorumPercent, 60)+99)/100]
 		for len(quorum) < len(roster) && len(slices.DeleteFunc(slices.Clone(quorum), state.IsWeightLimited)) < minimumUpdates {
 			quorum = roster[:len(quorum)+1]
 		}
@@ -136,6 +139,7 @@ func (s scenario) runShift(t *testing.T, seed uint64, decay float32, absences sh
 		}
 		senders := slices.DeleteFunc(slices.Clone(roster), state.IsWeightLimited)
 		population := screening.Population{MemberCount: len(senders) + awayCount, Senders: senders, LimitedCount: len(roster) - len(senders)}
+		population.HasDisjointRounds = 2*len(quorum) <= len(roster)
 		scores, err := scoreRound(scorer, p, state, updates, population)
 		require.NoError(t, err)
 		state = screening.AccumulateEvidence(state, scores)

@@ -50,3 +50,15 @@ func TestASlowFlipperIsLimited(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "Slow sign flippers can escape", err)
 }
+
+// Seven flippers and one honest member are every second round.
+func TestAMinorityGetsNoHonestMemberLimitedAtAQuorumOfHalf(t *testing.T) {
+	t.Parallel()
+	var err error
+	for member := range (scenario{16, 7, 24, scaleGradient(-0.6, -0.6), scaleGradient(0.6, 0.6)}).runShift(t, 1, 1, shift{quorumPercent: 50}) {
+		if member >= 7 {
+			err = fmt.Errorf("honest member %d was limited", member)
+		}
+	}
+	knownbug.ExpectFailure(t, honestLimitIssue, err)
+}

@@ -50,6 +50,9 @@ type Population struct {
 	Senders     []uint32
 	// LimitedCount counts the run's other members.
 	LimitedCount int
+	// HasDisjointRounds is true if consecutive rounds need no common member. The same groups can then take turns, so
+	// that no member is ever compared with half of the others.
+	HasDisjointRounds bool
 }
 
 // Report has the results of SelectReferences, and of References.MeasureUpdate for some updates.
@@ -139,6 +142,7 @@ func (s *Scorer) ScoreRound(state State, updates []Update, population Population
 	deviation := deviationRatio * s.computeMemberMedian(func(history *memberHistory) float64 { return math.Abs(history.medianZScore - center) })
 	meanCenter := s.computeMemberMedian(func(history *memberHistory) float64 { return history.meanZScore })
 	medianCosine, agreeingSenders := s.computeMedianCosine(population), s.findAgreeingSenders(population)
+	needsConfirmation := !population.HasDisjointRounds || len(population.Senders) < population.MemberCount
 	for index := range scores {
 		score := &scores[index]
 		history := s.histories[score.Member]
@@ -149,7 +153,7 @@ func (s *Scorer) ScoreRound(state State, updates []Update, population Population
 		}
 		unit = max(unit, history.samplingError)
 		score.Agreement, score.MedianAgreement = history.medianZScore/unit, medianAgreement/unit
-		score.IsOppositionUnconfirmed = !history.opposesMajority(agreeingSenders, population)
+		score.IsOppositionUnconfirmed = needsConfirmation && !history.opposesMajority(agreeingSenders, population)
 		if score.Repetition -= max(0, medianCosine); math.IsNaN(score.Repetition) {
 			score.Repetition = 0
 		}
