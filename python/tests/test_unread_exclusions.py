@@ -13,7 +13,7 @@ from test_corpus import list_texts
 from test_excluded_text import SECRET, generate_secret, print_texts, write_text
 from test_exclusions import PUBLIC, create_link, enter_directory, scan_texts, write_files
 
-from sparsemerge.documents import containers, contracts, sources, tables
+from sparsemerge.documents import containers, contracts, listing, sources, tables
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.documents.selection import Selection
 from sparsemerge.errors import SparsemergeError
@@ -153,6 +153,31 @@ def test_excluded_link_stops_the_scan_until_its_target_has_been_read():
     for source, target in [("unmounted", "share"), ("share", "unmounted")]:
         Path(source).rename(target)
         assert scan_texts("Litigation") == PUBLIC
+
+
+@pytest.mark.parametrize("content", [create_word_file("<w:altChunk/>"), bytes(200_000)], ids=["embedding", "size"])
+def test_excluded_backup_beyond_a_limit_stops_the_scan_with_its_own_path(content, monkeypatch):
+    monkeypatch.setattr(sources, "MAXIMUM_CONTRACT_BYTES", 100_000)
+    write_files("data/Litigation/other.txt")
+    Path("data/Litigation/a.docx.bak").write_bytes(content)
+    with pytest.raises(SparsemergeError, match=r"Litigation/a\.docx\.bak' is unreadable"):
+        scan_texts("Litigation")
+    assert scan_texts("Litigation", skip=["a.docx.bak"]) == PUBLIC
+
+
+@pytest.mark.parametrize("link", ["data/Litigation/deals", "data/Sales/Litigation"])
+def test_excluded_link_that_cannot_be_resolved_stops_the_scan_until_it_is_skipped(link, monkeypatch):
+    def resolve_path(directory, name, original=listing._resolve_path):
+        if Path(directory, name) == Path(link).absolute():
+            raise PermissionError(errno.EACCES, "a parent of the target is inaccessible")
+        return original(directory, name)
+
+    write_files("data/Litigation/other.txt", "share/a.txt")
+    create_link(link, Path("share").absolute())
+    monkeypatch.setattr(listing, "_resolve_path", resolve_path)
+    with pytest.raises(SparsemergeError, match="copies of their text would be trained on"):
+        scan_texts("Litigation")
+    assert scan_texts("Litigation", skip=[link.removeprefix("data/")]) == PUBLIC
 
 
 def test_corpus_has_passages_to_train_on_after_an_exclusion_has_withheld_all_but_the_evaluation_set():

@@ -82,7 +82,7 @@ func TestStoresKeepEachPayloadOncePerReplicaUntilItExpires(t *testing.T) {
 	c.runCommand("cluster", "restore", "backup")
 	c.requireEvidence("restored-evidence", retention)
 	c.rejoinFirms(firms)
-	c.runCommand("run", "continue")
+	c.runCommand("run", "continue", "--last")
 	c.trainRound(firms...)
 	require.NotEmpty(t, listPayloadFiles(c.cluster.ListStores()...))
 }

@@ -200,11 +200,15 @@ def _read_unsupported_file(source: Source, filter_member: MemberFilter) -> Itera
         problem = source.describe_error(error)
         yield dataclasses.replace(problem, is_temporary=problem.is_temporary and is_supported(original))
         return
+    if source.needs_checksum and content is None and is_supported(original):
+        raise LimitError(f"it exceeds {MAXIMUM_CONTRACT_BYTES >> 20} MiB; rename it to {original.member_names[0]!r}")
     checksum = format_checksum(len(content), zlib.crc32(content)) if content else ""
     problem = source.create_problem("unsupported", "save it as .docx, .odt, .rtf, .pdf, .html, .txt or .jsonl")
     yield dataclasses.replace(problem, checksum=checksum)
     if source.needs_checksum and content and is_supported(original):
-        yield from read_file(dataclasses.replace(original, content=content), filter_member)
+        for item in read_file(dataclasses.replace(original, content=content), filter_member):
+            is_whole_file = isinstance(item, Problem) and item.location == original.location  # --skip needs its path.
+            yield dataclasses.replace(item, location=source.location) if is_whole_file else item
 
 
 def _read_document(source: Source) -> Iterator[Contract | Problem]:

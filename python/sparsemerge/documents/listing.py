@@ -257,8 +257,11 @@ class Walker:
                 entry.covers, entry.problem = set(parent.covers), Problem(str(entry.path), "skipped", reason)
                 entry.is_retained = not is_link
         except OSError as error:
-            entry.problem = describe_access_error(str(entry.path), error)
-        origins = (location, self.real_root) if is_link and entry.covers else ()
+            if is_link and entry.real_path == location:  # _resolve_path has failed, but the link's own path can match.
+                with contextlib.suppress(OSError):
+                    self._match_entry(entry, [location])
+            entry.problem = entry.problem or describe_access_error(str(entry.path), error)
+        origins = (location, self.real_root) if entry.real_path != location and entry.covers else ()
         if any(is_inside(path, entry.real_path) for path in origins):
             # An excluded link to a parent directory does not withhold everything else in that directory.
             entry.status, entry.is_directory = None, False

@@ -204,7 +204,7 @@ class Selection:
             raise SparsemergeError(
                 f"{len(problems)} excluded paths cannot be read, so copies of their text would be trained on: "
                 f"{'; '.join(map(str, problems[:NAMED_PROBLEM_COUNT]))}. Remove the cause or, if they have no copy "
-                "below --data, also pass those paths with --skip"
+                "below --data, also pass those paths, without a line number, with --skip"
             )
         if self._unread_problems:
             message = "%d excluded paths, such as %r, cannot be read as text, so their copies may not be recognized"
