@@ -207,8 +207,10 @@ def _read_unsupported_file(source: Source, filter_member: MemberFilter) -> Itera
     yield dataclasses.replace(problem, checksum=checksum)
     if source.needs_checksum and content and is_supported(original):
         for item in read_file(dataclasses.replace(original, content=content), filter_member):
-            is_whole_file = isinstance(item, Problem) and item.location == original.location  # --skip needs its path.
-            yield dataclasses.replace(item, location=source.location) if is_whole_file else item
+            if isinstance(item, Problem) and item.location == original.location:  # --skip needs the file's path.
+                yield dataclasses.replace(item, location=source.location)
+            else:
+                yield item
 
 
 def _read_document(source: Source) -> Iterator[Contract | Problem]:
