@@ -2,6 +2,7 @@ package blob
 
 import (
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -22,4 +23,13 @@ func TestFileWithUnreadableInodeCountsAsMissingAtStart(t *testing.T) {
 
 	require.NoError(t, store.loadSubdirectory(subdirectory))
 	require.False(t, store.HasBlob(name))
+}
+
+func TestOnlyAFileSystemThatStatesItsSizeRefusesAWriteInAdvance(t *testing.T) {
+	store, _ := openTestStore(t)
+	require.ErrorIs(t, store.CheckFreeSpace(math.MaxInt64), ErrWriteFailed)
+	// procfs states 0 blocks, as a tmpfs without a limit does. statfs fails for the second directory.
+	for _, directory := range []string{"/proc", filepath.Join(t.TempDir(), "missing")} {
+		require.NoError(t, (&Store{directory: directory}).CheckFreeSpace(1), directory)
+	}
 }
