@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os/exec"
 	"strconv"
 	"time"
@@ -22,7 +23,7 @@ func newClusterWaitCommand() *cobra.Command {
 		if err := cluster.WaitUntilHealthy(ctx); err != nil {
 			return err
 		}
-		return printNodes(command, cluster.ListNodes(), "All nodes are healthy.")
+		return printNodes(command, cluster.OmitRemovedAggregators().ListNodes(), "All nodes are healthy.")
 	})
 	return command
 }
@@ -66,6 +67,12 @@ func newClusterRenewCommand() *cobra.Command {
 		cluster, err := provision.LoadCluster(*directory)
 		if err != nil {
 			return err
+		}
+		for _, node := range provision.ListNodes(*directory, cluster)[:len(cluster.Coordinators)] {
+			if written, err := config.LoadNode(node.Directory); err == nil && written.Address != node.Address {
+				slog.Warn("unless every data directory is empty, the cluster keeps the previous address; "+
+					"revert it, renew again, and use `sparsemerge cluster replace-coordinator`", "node", node.Name, "previous", written.Address, "address", node.Address)
+			}
 		}
 		if err := provision.WriteNodes(*directory, cluster); err != nil {
 			return err

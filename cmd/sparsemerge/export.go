@@ -49,7 +49,7 @@ func newExportCommand() *cobra.Command {
 		case *last:
 			*version = run.Version
 		case !command.Flags().Changed("version"):
-			if run, err = waitForDecidedResult(ctx, cluster, run.ID); err != nil {
+			if run, err = waitForDecidedResult(ctx, cluster, run); err != nil {
 				return err
 			}
 			*version = run.ResultVersion
@@ -80,11 +80,11 @@ type exportResult struct {
 }
 
 // waitForDecidedResult returns the status of a run once it has a result, and refuses an undecided one.
-func waitForDecidedResult(ctx context.Context, cluster *operator.Operator, id protocol.RunID) (protocol.RunStatus, error) {
-	if _, err := cluster.Client.WaitForResult(ctx, id); err != nil {
+func waitForDecidedResult(ctx context.Context, cluster *operator.Operator, run protocol.RunStatus) (protocol.RunStatus, error) {
+	if _, err := cluster.WaitForResult(ctx, run, "waiting for the members' vote on the result"); err != nil {
 		return protocol.RunStatus{}, err
 	}
-	run, err := cluster.FindRun(ctx, id.String())
+	run, err := cluster.FindRun(ctx, run.ID.String())
 	if err == nil && run.IsResultUndecided {
 		err = protocol.NewRefusal(protocol.CodeConflict, "the result of run %q is %s. %s",
 			run.Name, describeResult(run), operator.DescribeVersionChoices(run.ResultVersion, run.UnconfirmedVersion))

@@ -212,7 +212,7 @@ func printCreatedRun(ctx context.Context, command *cobra.Command, cluster *opera
 	if err != nil {
 		return err
 	}
-	status, err := cluster.Client.GetRunStatus(ctx, id.String())
+	status, err := cluster.Client.GetRunState(ctx, id.String())
 	if err != nil {
 		return err
 	}
@@ -252,14 +252,17 @@ func newRunUpdateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		format := "Updated run %q from its next round on; it is %s, with %s trained.\nThe run is %s."
+		if settings == run.Settings {
+			format = "Run %q already has these settings; it is %s, with %s trained.\nThe run is %s."
+		}
 		if run, err = cluster.UpdateRun(ctx, run, settings); err != nil {
 			return err
 		}
 		if err := cluster.ClearContinuation(run.Experiment); err != nil {
 			return err
 		}
-		return printMessage(command, run, "Updated run %q from its next round on; it is %s, with %s trained.\nThe run is %s.",
-			run.Name, run.State, describeProgress(run), describePrivacy(run.Settings))
+		return printMessage(command, run, format, run.Name, run.State, describeProgress(run), describePrivacy(run.Settings))
 	})
 	return command
 }

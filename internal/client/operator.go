@@ -23,8 +23,18 @@ func (c *Client) GetStatus(ctx context.Context) (protocol.Status, error) {
 
 // GetRunStatus is GetStatus for the run that selector, a value of protocol.ParameterRun, names.
 func (c *Client) GetRunStatus(ctx context.Context, selector string) (protocol.Status, error) {
+	return c.requestStatus(ctx, selector, url.Values{})
+}
+
+// GetRunState is GetRunStatus without the servers, and without the members' readiness and contacts. It waits for no silent server.
+func (c *Client) GetRunState(ctx context.Context, selector string) (protocol.Status, error) {
+	return c.requestStatus(ctx, selector, url.Values{protocol.ParameterStateOnly: {""}})
+}
+
+func (c *Client) requestStatus(ctx context.Context, selector string, query url.Values) (protocol.Status, error) {
+	query.Set(protocol.ParameterRun, selector)
 	message := newRequest(protocol.RouteStatus)
-	message.path += "?" + url.Values{protocol.ParameterRun: {selector}}.Encode()
+	message.path += "?" + query.Encode()
 	status, err := callJSON[protocol.Status](ctx, c, message, nil)
 	if run, _ := status.GetSelectedRun(); err == nil && selector != "" && !protocol.MatchesRun(selector, run.Name, run.ID) {
 		return status, fmt.Errorf("select run %q: %w", selector, ErrUnknownRoute)

@@ -126,12 +126,15 @@ func (s *statusService) handleStatus(call *apiCall) (_ any, err error) {
 		return nil, err
 	}
 	var peers []peerResponse
-	var group sync.WaitGroup
-	group.Go(func() { peers = s.peers.queryPeers(ctx, query) })
 	var storeStatus []protocol.StoreStatus
-	group.Go(func() { storeStatus = s.stores.ListStatus(ctx) })
-	reports := s.collectReports(ctx)
-	group.Wait()
+	var reports []protocol.ReplicaReport
+	if !call.request.URL.Query().Has(protocol.ParameterStateOnly) {
+		var group sync.WaitGroup
+		group.Go(func() { peers = s.peers.queryPeers(ctx, query) })
+		group.Go(func() { storeStatus = s.stores.ListStatus(ctx) })
+		reports = s.collectReports(ctx)
+		group.Wait()
+	}
 	var status protocol.Status
 	s.machine.readState(func(state *round.State) {
 		run, _ := state.FindRun(selected) // It is nil before the first production run.

@@ -23,7 +23,7 @@ type AuditFilter struct {
 
 // ReadAudit passes the selected records to visit, oldest first.
 func (o *Operator) ReadAudit(ctx context.Context, filter AuditFilter, visit func(AuditRecord) error) error {
-	status, err := o.Client.GetRunStatus(ctx, filter.Run)
+	status, err := o.Client.GetRunState(ctx, filter.Run)
 	if err != nil {
 		return err
 	}

@@ -57,7 +57,7 @@ func (o *Operator) FindUnconfirmedContinuation(ctx context.Context, experiment s
 	if err != nil {
 		return nil, err
 	}
-	status, err := o.Client.GetRunStatus(ctx, experiment)
+	status, err := o.Client.GetRunState(ctx, experiment)
 	if err != nil || len(status.Runs) < 2 || status.Runs[len(status.Runs)-2].ID != record.Previous {
 		return nil, err
 	}
@@ -76,7 +76,7 @@ func (o *Operator) FindUnconfirmedContinuation(ctx context.Context, experiment s
 // FindContinuedVersion returns the run that created has replaced, and its version that start names. isSource is false if
 // created has started from other weights.
 func (o *Operator) FindContinuedVersion(ctx context.Context, created protocol.RunID, start StartChoice) (previous protocol.RunID, source protocol.RunResult, isSource bool, err error) {
-	status, err := o.Client.GetRunStatus(ctx, created.String())
+	status, err := o.Client.GetRunState(ctx, created.String())
 	if err != nil || len(status.Runs) < 2 {
 		return previous, source, false, err
 	}

@@ -70,7 +70,7 @@ func (o *Operator) InviteMembers(ctx context.Context, invitees []Invitee, option
 // ListUnjoinedMembers returns the members that are invited and have no key, as all but the revoked ones are after a restore.
 // It revokes and omits those whose revocation a restore has missed.
 func (o *Operator) ListUnjoinedMembers(ctx context.Context) (invitees []Invitee, _ error) {
-	status, err := o.Client.GetStatus(ctx)
+	status, err := o.Client.GetRunState(ctx, "")
 	if err != nil {
 		return nil, err
 	}

@@ -210,7 +210,7 @@ func (o *Operator) RevokeCertificates(ctx context.Context, name string) (_ proto
 	}
 	if err := reopened.waitForRevocation(ctx, name); err != nil {
 		return nil, fmt.Errorf("a node that has missed the revocation may still obey the earlier certificates of %s; "+
-			"start the other coordinators, finish any replacement, and repeat the command: %w", name, err)
+			"this machine must reach enough coordinators that reach the leader; start the other coordinators, finish any replacement, and repeat the command: %w", name, err)
 	}
 	if protocol.IsCoordinatorName(name) && !o.IsOnlyCoordinator(name) {
 		if err := reopened.rotateKeyIfDue(ctx); err != nil {
@@ -229,7 +229,8 @@ func (o *Operator) drainStore(ctx context.Context, id uint64, name string) error
 	index := slices.IndexFunc(status.Stores, func(store protocol.StoreStatus) bool { return store.Name == name })
 	if index >= 0 && !status.Stores[index].IsDrained {
 		return cmp.Or(o.Client.DrainStore(ctx, name),
-			fmt.Errorf("the other stores of replica %d do not have its payloads yet; see `sparsemerge status`, and repeat the command", status.Stores[index].Replica))
+			fmt.Errorf("the other stores of replica %d do not have its payloads yet; see `sparsemerge status`, and repeat the command. "+
+				"If that replica's coordinator is down, first start or replace it", status.Stores[index].Replica))
 	}
 	if index >= 0 && status.Stores[index].Problem == "" {
 		return nil

@@ -27,7 +27,7 @@ func getVisibleName(name string) string {
 // ResolveNames replaces each of names with that of the member that it equals, or else looks like. Releases before 0.7.0
 // have stored invisible characters. A name that selects no member loses them.
 func (o *Operator) ResolveNames(ctx context.Context, names ...*string) error {
-	status, err := o.Client.GetStatus(ctx)
+	status, err := o.Client.GetRunState(ctx, "")
 	if err != nil {
 		return err
 	}

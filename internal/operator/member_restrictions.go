@@ -58,7 +58,7 @@ func (o *Operator) clearRestriction(name string, action protocol.MemberAction) {
 
 // repeatRestrictions applies the stored suspensions and revocations to a restored cluster, whose backup may predate them.
 func (o *Operator) repeatRestrictions(ctx context.Context) error {
-	status, err := o.Client.GetStatus(ctx)
+	status, err := o.Client.GetRunState(ctx, "")
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (o *Operator) repeatMissedSuspensions(ctx context.Context, invitees []Invit
 	if len(invitees) == 0 {
 		return nil, nil
 	}
-	status, err := o.Client.GetStatus(ctx)
+	status, err := o.Client.GetRunState(ctx, "")
 	if err != nil {
 		return nil, err
 	}

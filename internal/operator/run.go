@@ -95,7 +95,7 @@ func (o *Operator) CheckRunRequest(ctx context.Context, request protocol.RunRequ
 	if err := request.ValidateFields(); err != nil {
 		return errors.New(getRefusalMessage(err))
 	}
-	status, err := o.Client.GetStatus(ctx)
+	status, err := o.Client.GetRunState(ctx, "")
 	if err != nil {
 		return err
 	}
@@ -118,16 +118,17 @@ func (o *Operator) CheckRunRequest(ctx context.Context, request protocol.RunRequ
 // WaitForLastResult logs the wait that the creation of a run would otherwise make silently, and that an interruption would
 // restart. It ignores errors, because the cluster enforces the wait.
 func (o *Operator) WaitForLastResult(ctx context.Context, experiment string) {
-	const logDelay = time.Second
 	run, err := o.FindRun(ctx, experiment)
 	if err != nil || run.State != protocol.RunFinished {
 		return
 	}
-	timer := time.AfterFunc(logDelay, func() {
-		slog.Info("waiting for the result of the previous run", "run", run.Name, "last_version", run.Version)
-	})
-	defer timer.Stop()
-	_, _ = o.Client.WaitForResult(ctx, run.ID)
+	_, _ = o.WaitForResult(ctx, run, "waiting for the result of the previous run")
+}
+
+// WaitForResult returns the result of run once it is not pending, and logs message if that takes over a second.
+func (o *Operator) WaitForResult(ctx context.Context, run protocol.RunStatus, message string) (protocol.RunResult, error) {
+	defer time.AfterFunc(time.Second, func() { slog.Info(message, "run", run.Name, "last_version", run.Version) }).Stop()
+	return o.Client.WaitForResult(ctx, run.ID)
 }
 
 // StartChoice names the version from which a run continues. If it is zero, that is the version of the result.
@@ -165,6 +166,9 @@ func (o *Operator) ContinueRun(ctx context.Context, previous protocol.RunID, sta
 	}
 	if err == nil {
 		id, err = o.SubmitRun(ctx, request, initial)
+	}
+	if protocol.GetCode(err) == protocol.CodeGone { // No repetition restores the weights.
+		return id, source, fmt.Errorf("%w; run %s is stopped", err, previous)
 	}
 	if err != nil {
 		// Without --run, a repetition would stop the new run if that was created.
@@ -209,7 +213,7 @@ func (o *Operator) selectSource(ctx context.Context, previous protocol.RunID, st
 	if err != nil {
 		return protocol.RunResult{}, err
 	}
-	source, err := o.Client.WaitForResult(ctx, previous)
+	source, err := o.WaitForResult(ctx, run, "waiting for the result of the previous run")
 	if start.IsLast {
 		start.Version = &source.LastVersion
 	}
@@ -273,7 +277,7 @@ func stageBlob(content []byte) client.StagedBlob {
 
 // FindRun returns the newest run whose name is selector or whose id starts with it. An empty selector means the production run.
 func (o *Operator) FindRun(ctx context.Context, selector string) (protocol.RunStatus, error) {
-	status, err := o.Client.GetRunStatus(ctx, selector)
+	status, err := o.Client.GetRunState(ctx, selector)
 	switch run, exists := status.GetSelectedRun(); {
 	case err != nil || exists:
 		return run, err
@@ -313,7 +317,7 @@ func (o *Operator) WaitForRun(ctx context.Context, id protocol.RunID) (run proto
 	const openingTimeout = 3 * time.Second
 	start := time.Now()
 	err = waitUntilSuccess(ctx, func() error {
-		status, err := o.Client.GetRunStatus(ctx, id.String())
+		status, err := o.Client.GetRunState(ctx, id.String())
 		if err != nil {
 			return err
 		}

@@ -73,7 +73,7 @@ func (o *Operator) distributeNewKey(ctx context.Context, state protocol.SigningK
 		return replica.StoreSigningKey(ctx, key.Seed())
 	})
 	if err != nil {
-		return nil, fmt.Errorf("a majority of the coordinators must store the new signing key: %w", err)
+		return nil, fmt.Errorf("a majority of the coordinators must store the new signing key, so this machine must reach them, and they the leader: %w", err)
 	}
 	return key, nil
 }

@@ -118,7 +118,19 @@ func (o *Operator) updateDirectory(ctx context.Context) error {
 	return nil
 }
 
+// OmitRemovedAggregators returns a copy without the aggregators that another command has removed from the cluster file.
+func (o *Operator) OmitRemovedAggregators() *Operator {
+	current := *o
+	if cluster, err := provision.LoadCluster(o.Directory); err == nil {
+		current.Cluster.Aggregators = slices.DeleteFunc(slices.Clone(o.Cluster.Aggregators), func(server config.Server) bool {
+			return !slices.ContainsFunc(cluster.Aggregators, func(listed config.Server) bool { return listed.ID == server.ID })
+		})
+	}
+	return &current
+}
+
 func (o *Operator) checkReplicas(ctx context.Context, maximumSilence time.Duration) (lostBlobCount int, _ error) {
+	o = o.OmitRemovedAggregators()
 	reports := o.probeReplicas(ctx)
 	isUpgrading := slices.ContainsFunc(reports, func(report protocol.ReplicaReport) bool { return report.Replica.AwaitsUpgrade })
 	for _, report := range reports {
@@ -169,7 +181,8 @@ func (o *Operator) checkReplica(ctx context.Context, report protocol.ReplicaRepo
 		return err
 	}
 	if expected := o.Cluster.ListCoordinators(); !slices.Equal(slices.Sorted(slices.Values(view.Coordinators)), slices.Sorted(slices.Values(expected))) {
-		return fmt.Errorf("its peers are %v, but the cluster file lists %v; a replacement is in progress, or the file is outdated", view.Coordinators, expected)
+		return fmt.Errorf("its peers are %v, but the cluster file lists %v; a replacement is in progress, or the file is outdated; "+
+			"only `sparsemerge cluster replace-coordinator` changes a coordinator's address", view.Coordinators, expected)
 	}
 	status, err := selected.GetStatus(ctx)
 	if err != nil {

@@ -10,6 +10,8 @@ const (
 	ParameterExperiment = "experiment"
 	// ParameterRun selects the run of RouteStatus by its name or at least 8 digits of its id. The default is the production run.
 	ParameterRun = "run"
+	// ParameterStateOnly limits RouteStatus to the replicated state, which needs no answer from another server.
+	ParameterStateOnly = "state_only"
 	// MaximumExperimentCount bounds the experiments that are not archived. Each needs memory for its weights on every replica.
 	MaximumExperimentCount = 8
 )
