@@ -32,9 +32,13 @@ func (u *uploadSlots) acquireSlot(ctx context.Context, key string, interruptRead
 		select {
 		case <-earlier.released:
 		case <-superseded:
-			return nil, newIncompleteRefusal(0, errors.New("a newer upload waits for the member's previous one"))
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		}
+		select { // Both channels may be closed.
+		case <-superseded:
+			return nil, newIncompleteRefusal(0, errors.New("a newer upload waits for the member's previous one"))
+		default:
 		}
 	}
 	return slot, nil

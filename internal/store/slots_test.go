@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 
@@ -33,4 +34,28 @@ func TestOnlyTheNewestUploadWaitsBehindAPendingOne(t *testing.T) {
 		pending.releaseSlot()
 		require.NoError(t, <-results[waiterCount-1])
 	})
+}
+
+// hookedContext calls onDone when a select evaluates its channels.
+type hookedContext struct {
+	context.Context
+	onDone func()
+}
+
+func (c hookedContext) Done() <-chan struct{} {
+	c.onDone()
+	return nil
+}
+
+func TestSupersededUploadDoesNotTakeASlotThatIsReleasedAtOnce(t *testing.T) {
+	for range 100 { // A select chooses randomly among its ready channels.
+		var slots uploadSlots
+		first, err := slots.acquireSlot(t.Context(), "member", nil)
+		require.NoError(t, err)
+		_, err = slots.acquireSlot(hookedContext{t.Context(), func() {
+			slots.registerSlot(&uploadSlot{key: "member"}, make(chan struct{}))
+			first.releaseSlot()
+		}}, "member", nil)
+		require.Equal(t, protocol.CodeIncomplete, protocol.GetCode(err))
+	}
 }
