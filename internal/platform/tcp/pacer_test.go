@@ -85,8 +85,8 @@ func TestWritesWithPriorityAndOthersDoNotStarveEachOther(t *testing.T) {
 		time.Sleep(seconds * time.Second)
 		_, _ = connect(true).Write(make([]byte, 200))
 		require.Equal(t, seconds*time.Second, time.Since(startTime), "heartbeat")
-		require.InEpsilon(t, (1-priorityShare)*900_000, byteCounts[0].Load()/seconds, 0.25)
-		require.InEpsilon(t, priorityShare*900_000, byteCounts[1].Load()/seconds, 0.05)
+		require.InEpsilon(t, 0.25*900_000, byteCounts[0].Load()/seconds, 0.25)
+		require.InEpsilon(t, 0.75*900_000, byteCounts[1].Load()/seconds, 0.05)
 	})
 }
 
