@@ -18,11 +18,13 @@ const (
 )
 
 // hasFasterCache reports whether the member should leave the cache at address, which is one of caches. If several are equally
-// slow, the cause is the member's link or a load that the coordinators could not carry either.
+// slow, the cause is the member's link or a load that the coordinators could not carry either. The last one is compared with the coordinator.
 func (c *Client) hasFasterCache(address string, caches []string) bool {
 	speed := c.speeds.getSpeed(address)
-	return !math.IsInf(speed, 1) &&
-		(len(caches) == 1 || slices.ContainsFunc(caches, func(other string) bool { return c.speeds.getSpeed(other) > minimumSpeedRatio*speed }))
+	if len(caches) == 1 {
+		caches = []string{c.getAddress()}
+	}
+	return !math.IsInf(speed, 1) && slices.ContainsFunc(caches, func(other string) bool { return c.speeds.getSpeed(other) > minimumSpeedRatio*speed })
 }
 
 // openFromCache reports whether one of the download's remaining caches has begun to answer. No refusal of a cache is conclusive.

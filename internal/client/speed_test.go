@@ -141,6 +141,37 @@ func TestMemberReturnsToASlowCacheIfTheNextIsSlower(t *testing.T) {
 	downloadFromSlowCaches(t, 4000, 10)
 }
 
+// When both are overloaded, the members would otherwise leave the only cache idle.
+func TestMemberReturnsToItsOnlyCacheIfTheCoordinatorIsAsSlow(t *testing.T) {
+	t.Parallel()
+	content, _ := createDelta()
+	var cacheRequestCount, coordinatorRequestCount atomic.Int64
+	cache := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != protocol.RouteCacheIndex.FormatPath() {
+			cacheRequestCount.Add(1)
+			sendSlowly(writer, request, content, 4000)
+		}
+	}))
+	defer cache.Close()
+	coordinator := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == protocol.RouteView.FormatPath() {
+			_ = json.NewEncoder(writer).Encode(protocol.View{Caches: []string{cache.Listener.Addr().String()}, SlowestLinkMbit: 50, Member: protocol.MemberView{ID: 1}})
+		} else {
+			coordinatorRequestCount.Add(1)
+			sendSlowly(writer, request, content, 2000)
+		}
+	}))
+	defer coordinator.Close()
+	member := client.NewClient(client.Config{HTTP: coordinator.Client(), CacheHTTP: cache.Client(), Coordinators: []string{coordinator.Listener.Addr().String()}})
+	getServingAddress(t, member)
+	for ctx := createHangContext(t); cacheRequestCount.Load() == 0; downloadDelta(t, member) {
+		require.NoError(t, ctx.Err(), "the member does not use its cache")
+	}
+	require.Positive(t, coordinatorRequestCount.Swap(0))
+	downloadDelta(t, member)
+	require.Zero(t, coordinatorRequestCount.Load())
+}
+
 // downloadFromSlowCaches fails if the download reaches the coordinator.
 func downloadFromSlowCaches(t *testing.T, partSizes ...int) {
 	content, _ := createDelta()
