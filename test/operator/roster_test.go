@@ -50,7 +50,7 @@ func TestRoundInWhichAMemberReturnsIsPlannedForItsOwnRoster(t *testing.T) {
 	c, firms := startWithSuspension(t)
 	expected := c.getRun().Round.Descriptor.Plan.ReferenceWeight
 	c.runCommand("run", "update", "--set", "quorum_percent=100")
-	require.Equal(t, 7, c.trainRound(firms[1:]...).Round.Descriptor.RosterCount)
+	require.Equal(t, 7, c.trainRound(firms[2:]...).Round.Descriptor.RosterCount) // The suspension has lowered the open round's quorum to 6.
 	c.runCommand("member", "reinstate", "firm-0")
 	require.Equal(t, 8, c.trainRound(firms[1:]...).Round.Descriptor.RosterCount)
 	require.InEpsilon(t, expected, c.getRun().Round.Descriptor.Plan.ReferenceWeight, 1e-9)
