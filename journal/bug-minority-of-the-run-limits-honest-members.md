@@ -7,7 +7,7 @@ A model found it in the screening's fixture: all 20 members send, 9 flip their s
 **Fix.** Every limit for opposition needs half of the run's members, as it did while some sent nothing. That deletes a condition.
 
 **Wrong guess.** This had been rejected because it missed flippers of large coalitions. The fixture broke ties in the queue by member id, so two flippers of 8 never met more than 10 of the 30 members.
-The coordinator breaks ties at random. The table uses random ties, except for one of the five seeds of each attack on honest members.
+The coordinator breaks ties at random, which mixes the groups at a quorum above 50%. The table uses random ties, except for one of the five seeds of each attack on honest members.
 
 | A limit for opposition needs | Honest members limited by 9 of 20, all sending | The same with 7 away | Flippers limited, of 51 in 15 runs |
 | --- | --- | --- | --- |
