@@ -43,6 +43,9 @@ func TestWindows1252ThatPartlyReadsAsUTF8IsRead(t *testing.T) {
 	invitees, err = ReadInvitees(writeTestFile(t, "name,contracts\nWei\xdf\x96Koch,2")) // It is valid UTF-8.
 	require.NoError(t, err)
 	require.Equal(t, []Invitee{{"Weiß–Koch", 2}}, invitees)
+	invitees, err = ReadInvitees(writeTestFile(t, "name,contracts\nGBɛKO,1\nKPɔ,2"))
+	require.NoError(t, err)
+	require.Equal(t, []Invitee{{"GBɛKO", 1}, {"KPɔ", 2}}, invitees)
 }
 
 // A wrong guess would store names that cannot be changed.

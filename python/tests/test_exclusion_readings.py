@@ -129,6 +129,21 @@ def test_missing_data_of_another_run_stops_no_scan_and_is_read_when_it_returns(c
     assert scan_texts() == PUBLIC
 
 
+def test_empty_mount_point_of_another_run_is_read_once_it_is_mounted(caplog):
+    write_files("data/Litigation/a.txt")
+    write_text("data/copy.txt", SECRET)
+    write_text("trial/Litigation/b.txt", SECRET)
+    write_files("trial/a.txt")
+    Path("member/member.toml").touch()
+    scan_texts(data="trial", experiment="trial", scan_only=True)
+    Path("trial").rename("unmounted")
+    Path("trial").mkdir()
+    assert scan_texts("Litigation") > PUBLIC
+    assert "data-roots.json" in caplog.text
+    Path("unmounted").rename("trial")
+    assert scan_texts() == PUBLIC
+
+
 def test_other_command_keeps_the_roots_of_the_trainer():
     write_files("other/a.txt")
     Path("member/member.toml").touch()
@@ -153,7 +168,7 @@ def test_data_of_another_run_is_accessed_only_for_a_new_pattern(monkeypatch):
     assert accessed_paths and not [path for path in accessed_paths if path.endswith("/mount")]
 
 
-def interrupt_reading(items, *arguments):
+def interrupt_reading(items, *arguments, **options):
     if list(items):
         raise KeyboardInterrupt
     return iter(())

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import json
+import time
 import zipfile
 from pathlib import Path
 
@@ -178,6 +179,16 @@ def test_excluded_link_that_cannot_be_resolved_stops_the_scan_until_it_is_skippe
     with pytest.raises(SparsemergeError, match="copies of their text would be trained on"):
         scan_texts("Litigation")
     assert scan_texts("Litigation", skip=[link.removeprefix("data/")]) == PUBLIC
+
+
+@pytest.mark.parametrize(("path", "pattern"), [("data/a.csv", "client=Acme"), ("data/Litigation/a.csv", "Litigation")])
+def test_table_that_grows_while_it_is_read_withholds_its_rows_and_stops_no_scan(path, pattern, monkeypatch):
+    write_files("data/Litigation/other.txt")
+    Path("data/b.jsonl").write_text(json.dumps({"client": "Acme", "text": "Fee"}))
+    write_text("data/copy.txt", SECRET)
+    Path(path).write_text(f'client,text\nAcme,"{SECRET}"\n')
+    monkeypatch.setattr(contracts, "_get_version", lambda _: (time.monotonic_ns(),))
+    assert not scan_texts(pattern) - PUBLIC - {"Fee", "data/Litigation/other.txt"}
 
 
 def test_corpus_has_passages_to_train_on_after_an_exclusion_has_withheld_all_but_the_evaluation_set():

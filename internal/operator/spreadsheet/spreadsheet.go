@@ -21,8 +21,8 @@ import (
 var delimiters = []rune{',', ';', '\t', '|'}
 
 // accidentalUTF8 matches what Windows-1252 forms with ß or É before a dash or a quotation mark, and no name has:
-// a letter of Syriac, Thaana or N'Ko after a Latin one, or a lowercase phonetic letter after two capitals.
-var accidentalUTF8 = regexp.MustCompile(`[A-Za-z][\x{700}-\x{7ff}]|[A-Z]{2}[\x{250}-\x{260}]`)
+// a letter of Syriac, Thaana or N'Ko after a Latin one, or a lowercase phonetic letter other than ɔ and ɛ after two capitals.
+var accidentalUTF8 = regexp.MustCompile(`[A-Za-z][\x{700}-\x{7ff}]|[A-Z]{2}[\x{250}-\x{253}\x{255}-\x{25a}\x{25c}-\x{260}]`)
 
 // Table holds the requested columns of the rows around a header.
 type Table struct {

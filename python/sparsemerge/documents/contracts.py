@@ -180,7 +180,7 @@ def _get_version(source: Source) -> tuple[int, ...]:
 def _create_file_approval(source: Source, version: tuple[int, ...] | None = None) -> Approval | None:
     """Raises OSError if the file no longer has `version`, because the key would be that of another content."""
     reason = next((reason for suffix, reason in APPROVAL_REASONS.items() if source.has_suffix(suffix)), None)
-    if source.member_names or not reason:
+    if source.member_names or not reason or not source.needs_approval:
         return source.approval
     digest = hashlib.sha256(CONTAINER_KEY_PREFIX if source.has_suffix(*CONTAINER_REASONS) else b"")
     with source.open_content() as file:

@@ -57,7 +57,12 @@ def select_present_roots(path: Path, roots: list[Path], lists_objects: bool) -> 
         with contextlib.suppress(SparsemergeError):  # This process may lack the other run's credentials.
             storage.update_listings([root])
         record_access(storage.format_location(root))
-        if not (result := storage.is_present(root)) and lists_objects:
+        try:  # The mount point of a share that is not mounted is empty.
+            is_empty = storage.is_directory(root) and not any(storage.list_directory(str(root)))
+            result = storage.is_present(root) and not is_empty
+        except OSError:
+            result = False
+        if not result and lists_objects:
             message = "%s, the data of another run, is unavailable, so its excluded files are not read; it is in %s"
             logger.warning(message, storage.format_location(root), path)
         return result

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import dataclasses
+import functools
 import itertools
 import logging
 import mmap
@@ -200,13 +201,15 @@ def read_files(
     filter_member: MemberFilter = check_member,
     needs_contexts: bool = False,
     progress: Progress = NO_PROGRESS,
+    needs_approval: bool = True,
 ) -> Files[Result]:
     """Yields each path with its problems and converted contracts. A crash or timeout of its parser is a Problem.
 
-    With `needs_contexts`, the records pass through attach_contexts.
+    With `needs_contexts`, the records pass through attach_contexts. Source describes `needs_approval`.
     """
     process_count, iterator, buffered_bytes, poll_time = count_cores(), iter(items), 0, 0.0
     pending = collections.deque[_Job | Path | Problem]()
+    create_source = functools.partial(Source, needs_approval=needs_approval)
 
     def read_contracts(source: Source, is_streamed: bool) -> Iterator[Contract | Problem]:
         def read_results() -> Iterator[Contract | Problem]:
@@ -221,7 +224,7 @@ def read_files(
 
     def read_table(path: Path) -> Iterator[Result | Problem]:
         """Each reader would analyze the context of a batch again, so records with contexts stay in this process."""
-        records, count = read_contracts(Source(path), is_streamed=True), progress.get_start(path)
+        records, count = read_contracts(create_source(path), is_streamed=True), progress.get_start(path)
         yield from _omit_parts(records, count, path)
         start_time, conversion_seconds = time.monotonic(), 0.0
         for record in records:
@@ -239,7 +242,7 @@ def read_files(
 
     def read_archive(path: Path) -> Iterator[Result | Problem]:
         sources, count = (
-            iterate_in_access_thread(list_members(Source(path), filter_member), 1, str(path)),
+            iterate_in_access_thread(list_members(create_source(path), filter_member), 1, str(path)),
             progress.get_start(path),
         )
         yield from _omit_parts(sources, count, path)
@@ -255,7 +258,7 @@ def read_files(
             if isinstance(item, Problem) or (isinstance(item, Path) and _is_streamed(item)):
                 pending.append(item)
                 continue
-            pending.append(job := _Job(Source(item) if isinstance(item, Path) else item))
+            pending.append(job := _Job(create_source(item) if isinstance(item, Path) else item))
             jobs.append(job)
             if isinstance(item, Source):
                 break

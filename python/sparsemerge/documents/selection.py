@@ -251,9 +251,9 @@ class Selection:
         if files:  # In Python 3.11, a forked reader would wait for the property's lock if another thread holds it.
             _ = self._walkers
         sources = (Source(file.path, needs_checksum=True) for file in files)
-        results = read_files(
-            (source.path if is_supported(source) else source for source in sources), lambda item: item, filter_member
-        )
+        inputs = (source.path if is_supported(source) else source for source in sources)
+        # An approval fails for a table that is being written, whose next version is read later.
+        results = read_files(inputs, lambda item: item, filter_member, needs_approval=False)
         save_time, limited_readings = time.monotonic(), Readings()
         for file, (path, items) in zip(files, _report_progress(results, "excluded files", len(files)), strict=True):
             covers, is_complete = {item for item in self.exclusions if item.pattern in file.covers}, True

@@ -30,6 +30,7 @@ class Source:
         approval: The one that the file at `path` needs.
         expansion_limit: The number of bytes to which a member that is a container may expand.
         needs_checksum: Whether a file of an unsupported format is read for the checksum of its Problem.
+        needs_approval: Whether the contracts of a table or a container get their `file_approval`.
     """
 
     path: Path
@@ -39,6 +40,7 @@ class Source:
     approval: Approval | None = None
     expansion_limit: int = 0
     needs_checksum: bool = False
+    needs_approval: bool = True
 
     @property
     def location(self) -> str:
