@@ -7,6 +7,7 @@ import time
 import zipfile
 from pathlib import Path
 
+import pandas
 import pytest
 from document_files import create_word_file, format_paragraph
 from test_containers import create_archive
@@ -24,9 +25,9 @@ __all__ = ["enter_directory"]
 DOCUMENT = create_word_file(format_paragraph((SECRET, "")))
 
 
-def create_encrypted_archive(content):
+def create_encrypted_archive(content, name="a.docx"):
     """Sets the flag in the central directory, which a password leaves readable."""
-    archive = bytearray(create_archive({"a.docx": content}))
+    archive = bytearray(create_archive({name: content}))
     archive[archive.rindex(b"PK\x01\x02") + 8] |= containers.ENCRYPTION_FLAG
     return bytes(archive)
 
@@ -189,6 +190,33 @@ def test_table_that_grows_while_it_is_read_withholds_its_rows_and_stops_no_scan(
     Path(path).write_text(f'client,text\nAcme,"{SECRET}"\n')
     monkeypatch.setattr(contracts, "_get_version", lambda _: (time.monotonic_ns(),))
     assert not scan_texts(pattern) - PUBLIC - {"Fee", "data/Litigation/other.txt"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only documents are compared by their checksums")
+def test_identical_copy_of_an_excluded_table_with_a_password_is_withheld():
+    content = json.dumps({"text": SECRET}).encode()
+    write_files("data/Litigation/other.txt")
+    Path("data/Litigation/a.zip").write_bytes(create_encrypted_archive(content, "a.jsonl"))
+    Path("data/copy.jsonl").write_bytes(content)
+    assert scan_texts("Litigation") == PUBLIC
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another run's data is read once per set of patterns")
+def test_file_added_to_the_excluded_directory_of_a_stopped_run_withholds_its_copy():
+    write_files("data/Litigation/other.txt")
+    Path("member/member.toml").touch()
+    scan_texts("Litigation")
+    scan_texts(data="data/Sales", experiment="trial")
+    for path in ("data/Litigation/a.txt", "data/Sales/copy.txt"):
+        write_text(path, SECRET)
+    assert scan_texts(data="data/Sales", experiment="trial") == PUBLIC
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reader yields the period's ordinal")
+def test_pandas_period_is_matched_as_it_is_displayed():
+    Path("data/a.jsonl").write_text(json.dumps({"month": "2024-03", "text": "Fee"}))
+    pandas.DataFrame({"month": [pandas.Period("2024-03", "M")], "text": [SECRET]}).to_parquet("b.parquet")
+    assert scan_texts("month=2024-03", data=["data", "b.parquet"]) == PUBLIC
 
 
 def test_corpus_has_passages_to_train_on_after_an_exclusion_has_withheld_all_but_the_evaluation_set():
