@@ -7,7 +7,6 @@ import time
 import zipfile
 from pathlib import Path
 
-import pandas
 import pytest
 from document_files import create_word_file, format_paragraph
 from test_containers import create_archive
@@ -214,6 +213,7 @@ def test_file_added_to_the_excluded_directory_of_a_stopped_run_withholds_its_cop
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reader yields the period's ordinal")
 def test_pandas_period_is_matched_as_it_is_displayed():
+    pandas = pytest.importorskip("pandas")
     Path("data/a.jsonl").write_text(json.dumps({"month": "2024-03", "text": "Fee"}))
     pandas.DataFrame({"month": [pandas.Period("2024-03", "M")], "text": [SECRET]}).to_parquet("b.parquet")
     assert scan_texts("month=2024-03", data=["data", "b.parquet"]) == PUBLIC
