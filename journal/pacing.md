@@ -113,3 +113,13 @@ An independent model that tested the servers found both.
 On `04adc2ad`, full size at 333 Mbit/s, three alternating runs of five rounds had medians of 15.6, 15.5 and 14.7 s without an election. Release 0.6.0 had 42, 40 and 40 s, with 8 or 9 elections.
 
 Simulated members complete a late upload; agents end it with the round's publication.
+
+## The cost of the later bounds
+
+The log's priority, its bound and the members' joint bound changed nothing measurable at 1 Gbit/s. Three alternating runs on one 32-core machine, without stores, of
+`bench --members 400 --parameters 40000000 --rounds 8 --links 5-50 --step-seconds 1 --server-mbit 1000 --mtu 9000`; the first pair shared its host:
+
+| Commit | Median round | Unsaved bytes |
+| --- | --- | --- |
+| `8688f3aa` | 7.3, 5.8, 5.4 s | 5.1 to 5.4% |
+| `937fbb97` | 6.7, 5.6, 5.8 s | 4.9 to 5.5% |
