@@ -144,6 +144,18 @@ def test_empty_mount_point_of_another_run_is_read_once_it_is_mounted(caplog):
     assert scan_texts() == PUBLIC
 
 
+def test_new_pattern_reads_the_current_target_of_the_linked_data_of_another_run():
+    write_files("data/Litigation/a.txt", "export-1/a.txt")
+    write_text("data/copy.txt", SECRET)
+    write_text("export-2/Litigation/b.txt", SECRET)
+    Path("member/member.toml").touch()
+    Path("current").symlink_to("export-1")
+    scan_texts(data="current", experiment="trial", scan_only=True)
+    Path("current").unlink()
+    Path("current").symlink_to("export-2")
+    assert scan_texts("Litigation") == PUBLIC
+
+
 def test_other_command_keeps_the_roots_of_the_trainer():
     write_files("other/a.txt")
     Path("member/member.toml").touch()

@@ -83,6 +83,12 @@ func TestAFlipperIsLimitedIfTheSameGroupsTakeTurns(t *testing.T) {
 	}
 }
 
+func TestAFlipperIsLimitedAtAQuorumOfHalfWhileAMemberIsAway(t *testing.T) {
+	t.Parallel()
+	result := scenario{17, 1, 30, scaleGradient(-0.6, -0.6), scaleGradient(0.6, 0.6)}.runShift(t, 1, 1, shift{quorumPercent: 50, awayCount: 1, hasRandomTies: true})
+	require.Equal(t, []uint32{0}, slices.Sorted(maps.Keys(result)))
+}
+
 func TestFlippersAreLimitedWhileAThirdOfTheHonestMembersIsAway(t *testing.T) {
 	t.Parallel()
 	result := scenario{21, 3, 24, getFlippedValue, getHonestValue}.runShift(t, 1, 1, shift{silentCount: 9})

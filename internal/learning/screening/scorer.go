@@ -142,7 +142,7 @@ func (s *Scorer) ScoreRound(state State, updates []Update, population Population
 	deviation := deviationRatio * s.computeMemberMedian(func(history *memberHistory) float64 { return math.Abs(history.medianZScore - center) })
 	meanCenter := s.computeMemberMedian(func(history *memberHistory) float64 { return history.meanZScore })
 	medianCosine, agreeingSenders := s.computeMedianCosine(population), s.findAgreeingSenders(population)
-	needsConfirmation := !population.HasDisjointRounds || len(population.Senders) < population.MemberCount
+	needsConfirmation := !population.HasDisjointRounds || 2*len(population.Senders) <= population.MemberCount+population.LimitedCount
 	for index := range scores {
 		score := &scores[index]
 		history := s.histories[score.Member]

@@ -23,7 +23,8 @@ def store_roots(run_directory: Path, roots: Roots, is_training: bool) -> None:
     """Precedes the first reading of excluded files. A command other than the trainer keeps those of a trainer."""
     path = run_directory / FILE_NAME
     if is_training or not (path.exists() and _read_file(path)[1]):
-        content = {"format_version": FORMAT_VERSION, "roots": _resolve_roots(roots), "is_training": is_training}
+        locations = [str(root.absolute()) for root in list_roots(roots)]  # Unresolved, because a link can be repointed.
+        content = {"format_version": FORMAT_VERSION, "roots": locations, "is_training": is_training}
         replace_file(path, json.dumps(content).encode())
 
 
@@ -32,12 +33,16 @@ def list_other_roots(run_directory: Path, roots: Roots) -> dict[Path, list[Path]
     directory = find_member_directory(run_directory)
     paths = sorted([*directory.glob(FILE_NAME), *directory.glob(f"{EXPERIMENTS_NAME}/*/{FILE_NAME}")])
     items = [(path, _read_file(path)[0]) for path in paths if path.parent != run_directory]
-    real_roots = _resolve_roots(roots) if items else []
+    own_roots = [*_resolve_roots(roots), *map(_normalize_root, list_roots(roots))] if items else []
     return {
         path: other_roots
         for path, other_roots in items
-        if not all(any(is_inside(str(item), root) for root in real_roots) for item in other_roots)
+        if not all(any(is_inside(os.path.normpath(item), root) for root in own_roots) for item in other_roots)
     }
+
+
+def _normalize_root(root: Path) -> str:
+    return os.path.normpath(root.absolute())
 
 
 def _resolve_roots(roots: Roots) -> list[str]:
