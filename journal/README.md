@@ -121,6 +121,7 @@ One file per design decision, with its options, numbers and failures. Each descr
 - [Long runs](long-runs.md)
 - [Independent checks of a record, for 0.5.0](record-check-0.5.0.md)
 - [Independent check of a record, for 0.6.0](record-check-0.6.0.md)
+- [Independent check of a record, for 0.7.0](record-check-0.7.0.md)
 - [The reproductions of earlier bugs on 0.6.0, and the independent checks of 0.4.0 and 0.1.0](release-check.md)
 - [Measuring pipelined rounds against 0.3.0](round-benchmarks.md)
 - [Separate machines](separate-machines.md)
