@@ -106,7 +106,8 @@ func (s *State) markJoining(member uint32) {
 }
 
 // copyAbsences returns the participants of a run that replaces previous, which may be nil. A stopped agent could not
-// announce its absence again. Offline members and newcomers that have not caught up are offline until they are ready.
+// announce its absence again. Offline members and newcomers that have not caught up are offline until they are ready, and silent
+// members are silent until an update of theirs is saved.
 func copyAbsences(previous *Run) map[uint32]Participant {
 	participants := map[uint32]Participant{}
 	if previous == nil {
@@ -117,6 +118,8 @@ func copyAbsences(previous *Run) map[uint32]Participant {
 			participants[member] = Participant{IsAbsent: true, IsWithdrawn: true, IsDeclining: true, IsAway: true, WithdrawalReason: participant.WithdrawalReason}
 		} else if participant.AbsentRoundCount >= offlineRoundCount {
 			participants[member] = Participant{IsAbsent: true, AbsentRoundCount: offlineRoundCount}
+		} else if participant.MissedDeadlineCount >= silentDeadlineCount {
+			participants[member] = Participant{MissedDeadlineCount: silentDeadlineCount}
 		}
 	}
 	return participants
