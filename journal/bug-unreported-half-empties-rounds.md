@@ -16,7 +16,6 @@ That leaves their updates twice the entries that they need.
 **Wrong guess.** At first it applied in every run. An independent model showed that two of six members then collapsed the step once an honest one was away, because the minimum needed one of them.
 It now also needs most of the members in contact (`TestSmallReportsOfANeededMinorityDoNotLowerTheStepOfSavedRounds`).
 
-**Left.** The same model kept rounds empty in turns with ready members that never report. Ignoring them once they leave the quorum let a minority lower the step eightfold before the honest members had begun,
-so it was not kept (`TestReadyMembersWithoutAReportEmptyNoRound`, an expected failure).
+**A third cause.** The same model [kept rounds empty in turns](bug-silent-members-keep-rounds-empty.md) with ready members that never report.
 
 **Tests.** `TestTheBoundsFollowThePresentMembersOnlyDownwardsIfTheOthersNeverReport`, `TestOneLargeReportEmptiesNoRoundIfHalfNeverReport`.

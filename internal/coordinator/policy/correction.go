@@ -46,10 +46,14 @@ func ListExpectedSenders(state *round.State, run *round.Run) (senders []uint32, 
 // that is not zero. If minimum_updates senders have no weight limit, the step was too coarse. If they are fewer, or a finer
 // step has not helped, the round needs limited members, and it would stall the run permanently because only saved updates
 // are screened. The limits that it needs then end, but only if most of the members are senders: a minority could
-// otherwise train the model alone while the others are absent or away.
+// otherwise train the model alone while the others are absent or away. A round that has saved ends the refinement of the step,
+// unless it needed that.
 func PlanCorrection(state *round.State, run *round.Run) (correction round.Correction) {
 	closed, evidence := run.Round, run.Screening.State
 	if len(closed.Saved) > 0 {
+		if needsRefinement(run) {
+			correction.CoarseRoundCount = run.CoarseRoundCount
+		}
 		return correction
 	}
 	var limited []uint32

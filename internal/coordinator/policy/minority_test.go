@@ -160,22 +160,79 @@ func TestSmallReportsOfANeededMinorityDoNotLowerTheStepOfSavedRounds(t *testing.
 	}
 }
 
-// Eleven of 20 members never report, and eight of them are ready. One reports about the estimate, and eight far less.
+// Eleven of 20 members send nothing, and members 10 to lastReadyMember are ready. Member 9 reports about the estimate, and eight far less.
 func TestReadyMembersWithoutAReportEmptyNoRound(t *testing.T) {
+	for name, test := range map[string]struct {
+		lastReadyMember uint32
+		reportsOnce     bool
+		// Three coarse rounds refine the step. Members that have reported must first miss two deadlines of saved rounds.
+		initialRoundCount int
+	}{"they leave the quorum": {17, false, 3}, "they stay in the quorum": {14, false, 3}, "they report once": {17, true, 11}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulatedRun(t, 1, 20)
+			s.openRound()
+			announceAbsence(s.state, int(test.lastReadyMember)+1)
+			for member := uint32(9); member <= test.lastReadyMember; member++ {
+				s.deviations[member] = typicalDeviation
+			}
+			if test.reportsOnce {
+				require.True(t, s.runRound())
+			}
+			s.deviations = map[uint32]float64{9: typicalDeviation}
+			for member := range uint32(8) {
+				s.deviations[member+1] = typicalDeviation / 500
+			}
+			for index := range 20 {
+				require.True(t, s.runRound() || index < test.initialRoundCount, "round %d is empty", index+1)
+			}
+		})
+	}
+}
+
+// Members 10 to 14 send one large update. The other senders are a quorum without them, so no saved round reaches its deadline.
+func TestSilentMembersWithALargeReportEmptyNoRoundWhileTheyStayInTheQuorum(t *testing.T) {
 	s := newSimulatedRun(t, 1, 20)
 	s.openRound()
-	announceAbsence(s.state, 18)
+	announceAbsence(s.state, 15)
+	s.setSenders(9, 10, 11, 12, 13, 14)
+	require.True(t, s.runRound())
+	s.deviations = map[uint32]float64{9: typicalDeviation}
 	for member := range uint32(8) {
 		s.deviations[member+1] = typicalDeviation / 500
 	}
-	s.deviations[9] = typicalDeviation
 	var err error
-	for index := range 20 {
-		if !s.runRound() && index >= 10 {
-			err = fmt.Errorf("round %d is empty", index+1)
+	for index := range 24 {
+		if !s.runRound() && index >= 16 {
+			err = fmt.Errorf("round %d is empty", index+2)
 		}
 	}
 	knownbug.ExpectFailure(t, "Rounds can be empty in turns", err)
+}
+
+// The hostile members cause three coarse rounds before the honest ones begin, and then send full updates with small reports.
+func TestARefinementEndsOnceEnoughHonestMembersReport(t *testing.T) {
+	for _, memberCount := range []uint32{9, 13, 20, 41} {
+		s := newSimulatedRun(t, 1, int(memberCount))
+		learning := &s.run.Settings.Learning
+		learning.AnnealFraction, learning.Gain, learning.LearningRate = 0, 3, typicalDeviation/3
+		hostileCount := (memberCount - 1) / 2
+		for member := range hostileCount {
+			s.falseReports[member+1] = round.Statistics{Magnitude: 1e-9, Norm: 1}
+		}
+		first := s.openRound().Descriptor
+		for range 3 {
+			require.False(t, s.runRound())
+		}
+		s.falseEntryCount = simulatedParameterCount
+		for range 4 {
+			require.True(t, s.runRound())
+		}
+		for index := range min(hostileCount, uint32(first.MinimumUpdates)) {
+			s.deviations[memberCount-index] = typicalDeviation
+		}
+		require.True(t, s.runRound())
+		require.Greater(t, s.run.Round.Descriptor.Plan.Step, first.Plan.Step/2.4, "%d members", memberCount)
+	}
 }
 
 // The partitions of the first phase never change, like LoRA's A while B is 0.
@@ -366,6 +423,22 @@ func TestOfflineMembersAndNewcomersStayOutOfTheNextRunsQuorum(t *testing.T) {
 	require.Equal(t, []int{13, 6}, []int{descriptor.MemberCount, descriptor.PresentCount})
 	c.state.ApplyCommand(&round.Command{RecordContacts: &round.RecordContacts{Run: next.ID, Present: []uint32{12, 13}}})
 	require.Equal(t, 8, c.planRound(next).Next.Descriptor.PresentCount)
+}
+
+func TestSilentMembersStayOutOfTheNextRunsQuorumUntilTheySend(t *testing.T) {
+	c := newConsortium(t, 20)
+	c.openRound()
+	for range 2 {
+		c.submitUpdates(c.listRoster()[:11], 0)
+		c.publishAtDeadline()
+	}
+	c.state.ApplyCommand(&round.Command{ControlRun: &round.ControlRun{Action: protocol.ActionStop}})
+	c.publishAtDeadline()
+	c.run.Evaluation.Result = new(protocol.RunResult)
+	request := protocol.RunRequest{Run: protocol.RunID{1}, Settings: c.run.Settings}
+	require.Nil(t, c.state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: request, ParameterCount: 1 << 20}}).Refusal)
+	descriptor := c.planRound(c.state.GetCurrentRun("")).Next.Descriptor
+	require.Equal(t, []int{20, 11}, []int{descriptor.RosterCount, descriptor.PresentCount})
 }
 
 func TestMemberThatEnrolsBetweenTwoRunsIsPresentInTheSecond(t *testing.T) {

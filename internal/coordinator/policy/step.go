@@ -45,6 +45,28 @@ func computeLimit(run *round.Run, next *round.Round, minimumUpdates int) (limit 
 	return limit
 }
 
+// needsRefinement reports whether the closed round of run had a refined step, without which the updates of most present members
+// would have been nearly empty, and the others fewer than minimum_updates. Members without a report count for neither side.
+// The end of such a refinement would empty the next two rounds; see journal/bug-silent-members-keep-rounds-empty.md.
+func needsRefinement(run *round.Run) bool {
+	if run.CoarseRoundCount < 2 {
+		return false
+	}
+	closed, smallCount, largeCount := run.Round, 0, 0
+	leastMagnitude := recipe.RefinementFactor * closed.Descriptor.Plan.Step / max(largestStepRatio, run.Settings.Learning.StepRatio)
+	for member, weight := range closed.Roster {
+		isCounted := (closed.Present.HasMember(member) || closed.HasArrived(member)) && !closed.Limited.HasMember(member)
+		switch magnitude := float64(weight) * float64(run.Participants[member].Statistics.Magnitude); {
+		case !isCounted || magnitude <= 0:
+		case magnitude < leastMagnitude:
+			smallCount++
+		default:
+			largeCount++
+		}
+	}
+	return largeCount < min(smallCount, closed.Descriptor.MinimumUpdates)
+}
+
 // findLargest sorts values, and returns the one that has the given rank. The largest has rank 1.
 func findLargest[Value cmp.Ordered](values []Value, rank int) Value {
 	slices.Sort(values)

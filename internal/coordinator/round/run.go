@@ -60,7 +60,8 @@ type Run struct {
 	RecentRoundTimes []time.Duration `json:"recent_round_times,omitempty"`
 	// PlannedRoundCount is the total that the last descriptor announced, or 0 if none has since the duration was set.
 	PlannedRoundCount int `json:"planned_round_count,omitzero"`
-	// CoarseRoundCount counts the rounds since the last trained one in which minimum_updates members without a weight limit sent an update.
+	// CoarseRoundCount counts the empty rounds in which minimum_updates members without a weight limit sent an update, since the
+	// last trained round that needed no refined step.
 	CoarseRoundCount int `json:"coarse_round_count,omitzero"`
 	// RecentExtraCounts has the further uploaders that each of the last rounds would have needed, indexed by the round modulo its length.
 	RecentExtraCounts [16]int   `json:"recent_extra_counts,omitzero"`

@@ -37,9 +37,9 @@ const (
 	// leastNormPerMagnitude keeps false norms from setting a bound that admits too few entries. Half of a selection
 	// reaches its median, so its true value is at least 0.7.
 	leastNormPerMagnitude = 0.4
-	// Each coarse round after the first divides the step by refinementFactor, until the largest level is
+	// RefinementFactor divides the step in each coarse round after the first, until the largest level is
 	// leastLevelRange times the median magnitude. A minority can cause coarse rounds, and the others' entries must still fit.
-	refinementFactor, leastLevelRange = 16, 2
+	RefinementFactor, leastLevelRange = 16, 2
 
 	// Statistics count once more than one in minimumReportingDivisor members have reported, so that a few hostile
 	// members who alone made an early deadline cannot set the bounds.
@@ -73,7 +73,7 @@ type RoundInput struct {
 	IsPrivate bool
 	// Limit has upper limits of the median weight, and of the magnitude from which the step derives. A field that is 0 limits nothing.
 	Limit Statistics
-	// CoarseRoundCount counts the rounds since the last trained one that were empty although enough updates arrived.
+	// CoarseRoundCount counts the rounds that were empty although enough updates arrived, since the last trained one that needed no refinement.
 	CoarseRoundCount int
 	// EmptyRoundCount counts all rounds since the last one that saved an update of these members.
 	EmptyRoundCount int
@@ -122,7 +122,7 @@ func PlanRound(settings Settings, state State, input RoundInput) Plan {
 		weights = append(weights, float64(max(1, member.Weight)))
 	}
 	medianWeight := max(1, applyLimit(statistics.ComputeMedian(weights), float64(input.Limit.Weight)))
-	step := settings.StepRatio * clampMagnitude(applyLimit(magnitude, input.Limit.Magnitude)) / math.Pow(refinementFactor, float64(max(0, input.CoarseRoundCount-1)))
+	step := settings.StepRatio * clampMagnitude(applyLimit(magnitude, input.Limit.Magnitude)) / math.Pow(RefinementFactor, float64(max(0, input.CoarseRoundCount-1)))
 	plan.Step = max(step, leastLevelRange*magnitude/codec.MaximumLevel) * medianWeight
 	plan.ReferenceWeight = medianWeight * max(1, settings.StepRatio/2)
 	plan.NormBound = settings.NormBoundRatio * norm
