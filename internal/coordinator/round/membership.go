@@ -114,11 +114,12 @@ func copyAbsences(previous *Run) map[uint32]Participant {
 		return participants
 	}
 	for member, participant := range previous.Participants {
-		if participant.IsAway {
+		switch {
+		case participant.IsAway:
 			participants[member] = Participant{IsAbsent: true, IsWithdrawn: true, IsDeclining: true, IsAway: true, WithdrawalReason: participant.WithdrawalReason}
-		} else if participant.AbsentRoundCount >= offlineRoundCount {
+		case participant.AbsentRoundCount >= offlineRoundCount:
 			participants[member] = Participant{IsAbsent: true, AbsentRoundCount: offlineRoundCount}
-		} else if participant.MissedDeadlineCount >= silentDeadlineCount {
+		case participant.MissedDeadlineCount >= silentDeadlineCount:
 			participants[member] = Participant{MissedDeadlineCount: silentDeadlineCount}
 		}
 	}
