@@ -17,3 +17,4 @@ The healthy adapters of SmolLM2-135M-Instruct are from [real runs](bug-refresh-g
 a looping adapter from the base model. The share separates them by 0.05, but varies by 0.23 among the healthy ones; a threshold fitted to one looping adapter could discard whole runs.
 
 No adapter of a run with the present rehearsal looped more than the base model. Different prompts for each member would let the vote average, but the operator would have to generate answers to many more.
+`test_most_members_reject_a_version_that_loops_in_a_third_of_its_answers` is an expected failure. It has scripted answers, so it shows the shared sample, not a real model's loops.

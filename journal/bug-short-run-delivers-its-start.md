@@ -7,4 +7,4 @@
 
 Six real trainers of pythia-14m ran 30 rounds, with `learning.gain=200` after version 24. They delivered version 16 before the fix, with a test loss of 3.976, and version 24 with it, at 3.912. Each is one run.
 
-**What remains.** A run that lasts under 10 to 20 evaluations still has none that is planned. Six members with 4,096 tokens each also [misjudge a change of 0.01](bug-refresh-gains-nothing.md), which only a larger sample would prevent.
+**What remains.** A run that lasts under 10 to 20 evaluations still has none that is planned (`TestShortRunWhoseLastVersionIsRejectedDeliversAnEarlierOne`, an expected failure). Six members with 4,096 tokens each also [misjudge a change of 0.01](bug-refresh-gains-nothing.md), which only a larger sample would prevent.

@@ -223,6 +223,30 @@ def test_exact_version_whose_drafts_loop_is_reported_as_damaged(instruct_directo
     assert [call.args[-1] > DAMAGE_LIMIT for call in agent.send_losses.call_args_list] == [False, not is_preview]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every member decodes the same 32 prompts")
+def test_most_members_reject_a_version_that_loops_in_a_third_of_its_answers(instruct_directory, tmp_path):
+    model, agent = create_model(instruct_directory), mock.Mock()
+    settings = save_adapter(model, instruct_directory, tmp_path)
+    # The binomial probability of at most 6 loops in 32 answers is 5%.
+    ending_prompts = [draft["prompt"] for draft in settings.drafts[6:]]
+    looping_prompts = [draft["prompt"] for draft in settings.drafts[:6]]
+
+    def generate_answers(model, prompts, end_tokens, token_limit):
+        loop = [max(end_tokens) + 1] * token_limit
+        return [
+            loop if prompt in looping_prompts or (prompt not in ending_prompts and sum(prompt) % 3 == 0) else end_tokens
+            for prompt in prompts
+        ]
+
+    with mock.patch("sparsemerge.training.rehearsal.generate_answers", generate_answers):
+        for _ in range(5):
+            rehearsal = Rehearsal(model, AdapterLayout(model), settings)
+            evaluator = VersionEvaluator(agent, Task(*[0] * 13), model, [], lambda: 1, rehearsal, is_private=False)
+            evaluator.evaluate_version(1)
+    damages = [call.args[-1] for call in agent.send_losses.call_args_list]
+    assert sum(damage > DAMAGE_LIMIT for damage in damages) >= 3, damages
+
+
 def test_simulator_corrects_an_adapter_as_the_trainer_does(instruct_directory, tmp_path):
     model = create_model(instruct_directory, init_lora_weights=False, lora_alpha=16)
     settings, other_model = save_adapter(model, instruct_directory, tmp_path), copy.deepcopy(model)

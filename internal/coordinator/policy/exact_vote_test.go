@@ -1,6 +1,7 @@
 package policy_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"sparsemerge/internal/coordinator/policy"
 	"sparsemerge/internal/coordinator/round"
 	"sparsemerge/internal/format/protocol"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 // reportScores sends evaluation for each of members, and lets the leader select after each.
@@ -172,4 +174,30 @@ func TestEvaluationsThatOutlastTheOpenVersionsSelectTheBestAndPause(t *testing.T
 	}
 	require.True(t, e.run.Paused)
 	require.EqualValues(t, interval, e.run.GetResult().Version)
+}
+
+// The members are too slow to evaluate a version during the run. At its end they evaluate each version that they are asked for.
+func TestShortRunWhoseLastVersionIsRejectedDeliversAnEarlierOne(t *testing.T) {
+	const lastVersion = 10
+	e := newEvaluatedRun(t, 7)
+	e.reportScores(protocol.Evaluation{Loss: 3}, sevenMembers...)
+	for range lastVersion {
+		e.publishVersion(false)
+	}
+	e.stopRun()
+	e.reportScores(protocol.Evaluation{Version: lastVersion, Loss: 4}, sevenMembers...)
+	for range lastVersion {
+		for _, member := range sevenMembers {
+			if version, isMissing := e.run.FindCandidate(member); isMissing {
+				e.reportScores(protocol.Evaluation{Version: version, Loss: 3 - float64(version)/10}, member)
+			}
+		}
+	}
+	require.False(t, e.run.IsResultPending())
+	require.Less(t, e.run.GetResult().Version, uint32(lastVersion))
+	var err error
+	if e.run.GetResult().Version == 0 {
+		err = errors.New("the result is the start, although versions 1 to 9 are better")
+	}
+	knownbug.ExpectFailure(t, "A run that lasts under 20 evaluations of most members can deliver its start", err)
 }

@@ -391,6 +391,30 @@ func TestReadyMembersThatMissTwoDeadlinesLeaveTheQuorumUntilTheySend(t *testing.
 	require.Equal(t, 12, c.run.Round.Descriptor.QuorumCount)
 }
 
+// Nine of 20 ready members send only while they are outside the quorum, which brings them back into it.
+func TestAMinorityThatSendsRarelyHoldsFewRoundsUntilTheirDeadline(t *testing.T) {
+	const roundCount = 40
+	c := newConsortium(t, 20)
+	c.openRound()
+	honest, hostile, deadlineCount := c.listRoster()[:11], c.listRoster()[11:], 0
+	for range roundCount {
+		current := c.run.Round
+		c.submitUpdates(slices.DeleteFunc(slices.Clone(hostile), current.Present.HasMember), 0)
+		c.submitUpdates(honest, 0)
+		if c.commitTick(current.Uploaders.Timeout); !current.Closed {
+			deadlineCount++
+			c.commitTick(current.GetDeadline())
+		}
+		require.NotEmpty(t, current.Saved)
+		c.state.ApplyCommand(c.preparePublication(time.Second))
+	}
+	var err error
+	if deadlineCount > roundCount/4 {
+		err = fmt.Errorf("%d of %d rounds waited for their deadline", deadlineCount, roundCount)
+	}
+	knownbug.ExpectFailure(t, "Members that are ready but send nothing can make two rounds wait for their deadline", err)
+}
+
 func TestASuspendedOrRevokedMemberLeavesTheOpenRound(t *testing.T) {
 	for _, action := range []protocol.MemberAction{protocol.ActionSuspend, protocol.ActionRevoke} {
 		c := newConsortium(t, 10)
