@@ -79,7 +79,7 @@ func (o *Operator) ListUnjoinedMembers(ctx context.Context) (invitees []Invitee,
 			continue
 		}
 		isRevoked := false
-		if isAwaitingInvitation(member) {
+		if member.IsAwaitingInvitation() {
 			if isRevoked, err = o.repeatRestriction(ctx, member.Name, protocol.ActionRevoke); err != nil {
 				return nil, err
 			}

@@ -75,11 +75,6 @@ func (o *Operator) repeatRestrictions(ctx context.Context) error {
 	return nil
 }
 
-// isAwaitingInvitation reports whether member has had no invitation since a restore.
-func isAwaitingInvitation(member protocol.MemberStatus) bool {
-	return member.State == protocol.MemberInvited && member.InvitationExpiry.IsZero()
-}
-
 // repeatMissedSuspensions precedes an invitation, because a restore can be interrupted before repeatRestrictions, and leaves no
 // key valid. It returns the suspended invitees that the cluster lacks or has revoked, which it can suspend only after their
 // invitation. For other members, the cluster is newer than the records.
@@ -99,7 +94,7 @@ func (o *Operator) repeatMissedSuspensions(ctx context.Context, invitees []Invit
 		index := slices.IndexFunc(status.Members, func(member protocol.MemberStatus) bool { return member.Name == invitee.Name })
 		if index < 0 || status.Members[index].State == protocol.MemberRevoked {
 			newNames = append(newNames, invitee.Name)
-		} else if isAwaitingInvitation(status.Members[index]) {
+		} else if status.Members[index].IsAwaitingInvitation() {
 			if _, err := o.repeatRestriction(ctx, invitee.Name, protocol.ActionSuspend); err != nil {
 				return nil, err
 			}

@@ -91,11 +91,17 @@ func TestContinuedRunsTakeSmallerStepsUntilTheObjectiveChanges(t *testing.T) {
 	fullGain := c.waitForTask(firms[0], c.getRun()).Gain
 	c.trainRound(firms...)
 	c.trainRound(firms...)
-	for range 2 { // The second run trains nothing, and the third inherits the rounds of the first.
+	continueRun := func() (gainRatio float64) {
 		next := runJSON[protocol.RunStatus](c.shell, "run", "continue", "--last", "--objective", "text")
-		require.InDelta(t, 0.753, c.waitForTask(firms[0], next).Gain/fullGain, 0.001, "(4 / (2 + 4))^0.7")
+		return c.waitForTask(firms[0], next).Gain / fullGain
 	}
-	next := runJSON[protocol.RunStatus](c.shell, "run", "continue", "--objective", "completion")
+	for range 2 { // The second run trains nothing, and the third inherits the rounds of the first.
+		require.InDelta(t, 0.753, continueRun(), 0.001, "(4 / (2 + 4))^0.7")
+	}
+	c.trainRound(firms...)
+	c.trainRound(firms...)
+	require.InDelta(t, 0.616, continueRun(), 0.001, "(4 / (2 + 2 + 4))^0.7")
+	next := runJSON[protocol.RunStatus](c.shell, "run", "continue", "--last", "--objective", "completion")
 	specification, _, err := c.cluster.Operator.Client.GetSpecification(t.Context(), next.ID)
 	require.NoError(t, err)
 	require.Zero(t, specification.EarlierRoundCount)

@@ -100,6 +100,17 @@ func TestLoweringTheMinimumIsNotAdvisedOnceEveryMemberHasWithdrawn(t *testing.T)
 	}), "every active member has withdrawn")
 }
 
+func TestInvitationsAreAdvisedAfterARestore(t *testing.T) {
+	for _, isWithdrawn := range []bool{false, true} {
+		message := DescribeMissingMembers(protocol.Status{
+			Runs:    []protocol.RunStatus{{State: protocol.RunWaiting, Settings: protocol.GetDefaultRunSettings()}},
+			Members: []protocol.MemberStatus{{State: protocol.MemberInvited, Withdrawn: isWithdrawn, Away: isWithdrawn}},
+		})
+		require.Contains(t, message, "member invite --unjoined")
+		require.NotContains(t, message, "sparsemerge run")
+	}
+}
+
 func TestStoppingIsNotAdvisedWhileMembersOnlyDecline(t *testing.T) {
 	message := DescribeMissingMembers(protocol.Status{
 		Runs:    []protocol.RunStatus{{State: protocol.RunRunning, Settings: protocol.GetDefaultRunSettings()}},

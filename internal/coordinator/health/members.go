@@ -65,7 +65,7 @@ func isRefusedInsteadOfLate(member protocol.MemberStatus) bool {
 
 func listNotes(member protocol.MemberStatus, now time.Time) (notes []string) {
 	switch {
-	case member.State == protocol.MemberInvited && member.InvitationExpiry.IsZero():
+	case member.IsAwaitingInvitation():
 		notes = append(notes, "needs a new invitation after the restore")
 	case member.State == protocol.MemberInvited:
 		notes = append(notes, "invitation "+describeExpiry(member.InvitationExpiry, now))

@@ -139,6 +139,9 @@ func DescribeMissingMembers(status protocol.Status) string {
 		return ""
 	}
 	message := fmt.Sprintf("the run waits for more active members (%d); see `sparsemerge member list`", missingCount)
+	if slices.ContainsFunc(status.Members, protocol.MemberStatus.IsAwaitingInvitation) {
+		return message + ". The restore has invalidated the members' keys; invite them again with `sparsemerge member invite --unjoined`"
+	}
 	if activeCount > 0 && decliningCount > 0 && run.Settings.CountMissingMembers(activeCount+awayCount, activeCount, awayCount, run.Version == 0) <= 0 {
 		return message + fmt.Sprintf(". The %d members that decline it raise its derived minimum_updates; suspend them, or create a run of the others with --members", decliningCount)
 	}

@@ -196,6 +196,11 @@ type MemberStatus struct {
 	Note         string `json:"note,omitempty"`
 }
 
+// IsAwaitingInvitation reports whether the member has had no invitation since a restore.
+func (m MemberStatus) IsAwaitingInvitation() bool {
+	return m.State == MemberInvited && m.InvitationExpiry.IsZero()
+}
+
 // The characters of MemberActivity.RecentRounds.
 const (
 	RoundSaved       = "s"
