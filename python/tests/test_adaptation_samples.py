@@ -97,7 +97,9 @@ def test_trainer_selects_private_held_out_passages(
         ),
         pytest.raises(InterruptedError),
     ):
-        contract_training.train_on_corpus(member, member.get_run(), corpus, None, None, None, epsilon=epsilon)
+        contract_training.train_on_corpus(
+            member, member.get_run(), corpus, None, None, None, has_own_budget=bool(epsilon)
+        )
     assert bool(trained_keys.intersection(sample_examples.call_args.args[2])) != is_private
 
 

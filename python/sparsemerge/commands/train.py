@@ -187,7 +187,7 @@ def _train_in_runs(arguments: argparse.Namespace, barrier: SendBarrier) -> None:
                 ModelOptions.from_arguments(arguments),
                 arguments.batch_size,
                 arguments.gradient_accumulation_steps,
-                arguments.epsilon,
+                arguments.epsilon is not None,
                 arguments.distinct_contracts,
                 trainer_cache,
             )

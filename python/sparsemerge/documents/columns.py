@@ -25,6 +25,7 @@ class Row(NamedTuple):
     number: int
     cells: Fields | str
     alternative_cells: Fields = ()
+    exceeds_limit: bool = False
 
 
 def has_standard_names(names: Iterable[str]) -> bool:

@@ -180,7 +180,7 @@ def _get_version(source: Source) -> tuple[int, ...]:
 def _create_file_approval(source: Source, version: tuple[int, ...] | None = None) -> Approval | None:
     """Raises OSError if the file no longer has `version`, because the key would be that of another content."""
     reason = next((reason for suffix, reason in APPROVAL_REASONS.items() if source.has_suffix(suffix)), None)
-    if source.member_names or not reason or not source.needs_approval:
+    if source.member_names or not reason or source.is_for_exclusions:
         return source.approval
     digest = hashlib.sha256(CONTAINER_KEY_PREFIX if source.has_suffix(*CONTAINER_REASONS) else b"")
     with source.open_content() as file:
@@ -192,20 +192,20 @@ def _create_file_approval(source: Source, version: tuple[int, ...] | None = None
 
 
 def _read_unsupported_file(source: Source, filter_member: MemberFilter) -> Iterator[Contract | Problem]:
-    """With `needs_checksum`, a backup such as a.jsonl.bak is also read under its original name."""
+    """With `is_for_exclusions`, a backup such as a.jsonl.bak is also read under its original name."""
     original = Source(source.path, (BACKUP_SUFFIX.sub("", source.path.name),), expansion_limit=MAXIMUM_CONTRACT_BYTES)
     try:
-        content = source.read_content() if source.needs_checksum or source.member_names else None
+        content = source.read_content() if source.is_for_exclusions or source.member_names else None
     except OSError as error:  # An inaccessible video must not stop the trainer. The next scan tries it again.
         problem = source.describe_error(error)
         yield dataclasses.replace(problem, is_temporary=problem.is_temporary and is_supported(original))
         return
-    if source.needs_checksum and content is None and is_supported(original):
+    if source.is_for_exclusions and content is None and is_supported(original):
         raise LimitError(f"it exceeds {MAXIMUM_CONTRACT_BYTES >> 20} MiB; rename it to {original.member_names[0]!r}")
     checksum = format_checksum(len(content), zlib.crc32(content)) if content else ""
     problem = source.create_problem("unsupported", "save it as .docx, .odt, .rtf, .pdf, .html, .txt or .jsonl")
     yield dataclasses.replace(problem, checksum=checksum)
-    if source.needs_checksum and content and is_supported(original):
+    if source.is_for_exclusions and content and is_supported(original):
         for item in read_file(dataclasses.replace(original, content=content), filter_member):
             if isinstance(item, Problem) and item.location == original.location:  # --skip needs the file's path.
                 yield dataclasses.replace(item, location=source.location)
@@ -274,7 +274,7 @@ def _read_records(source: Source) -> Iterator[Contract | Problem]:
         location, cells = f"{file_location}:{row.number}", row.cells
         fields = (*source.fields, *partitions, *split_cells(row)[1])
         if isinstance(cells, str):
-            yield Problem(location, "unreadable", cells, fields=fields, exceeds_limit=cells.startswith(SIZE_PROBLEM))
+            yield Problem(location, "unreadable", cells, fields=fields, exceeds_limit=row.exceeds_limit)
             continue
         try:
             if _count_characters(record := dict(cells)) > MAXIMUM_CONTRACT_BYTES:

@@ -201,15 +201,15 @@ def read_files(
     filter_member: MemberFilter = check_member,
     needs_contexts: bool = False,
     progress: Progress = NO_PROGRESS,
-    needs_approval: bool = True,
+    is_for_exclusions: bool = False,
 ) -> Files[Result]:
     """Yields each path with its problems and converted contracts. A crash or timeout of its parser is a Problem.
 
-    With `needs_contexts`, the records pass through attach_contexts. Source describes `needs_approval`.
+    With `needs_contexts`, the records pass through attach_contexts. Source describes `is_for_exclusions`.
     """
     process_count, iterator, buffered_bytes, poll_time = count_cores(), iter(items), 0, 0.0
     pending = collections.deque[_Job | Path | Problem]()
-    create_source = functools.partial(Source, needs_approval=needs_approval)
+    create_source = functools.partial(Source, is_for_exclusions=is_for_exclusions)
 
     def read_contracts(source: Source, is_streamed: bool) -> Iterator[Contract | Problem]:
         def read_results() -> Iterator[Contract | Problem]:

@@ -15,15 +15,7 @@ from tqdm import tqdm
 from sparsemerge.documents import exclusion_store, identities, storage
 from sparsemerge.documents.access_thread import call_in_access_thread
 from sparsemerge.documents.containers import CONTAINER_REASONS, check_member
-from sparsemerge.documents.contracts import (
-    RECORD_SUFFIXES,
-    Contract,
-    has_records,
-    is_container,
-    is_supported,
-    list_groups,
-    read_file,
-)
+from sparsemerge.documents.contracts import RECORD_SUFFIXES, Contract, has_records, is_container, list_groups, read_file
 from sparsemerge.documents.exclusion_store import EXCLUSIONS_FILE_NAME, LIFTED_PREFIX, ExcludedText
 from sparsemerge.documents.exclusions import Exclusion
 from sparsemerge.documents.extraction import Fields, Problem
@@ -250,10 +242,8 @@ class Selection:
         filter_member = functools.partial(self._filter_covered_member, {file.path for file in files if file.covers})
         if files:  # In Python 3.11, a forked reader would wait for the property's lock if another thread holds it.
             _ = self._walkers
-        sources = (Source(file.path, needs_checksum=True) for file in files)
-        inputs = (source.path if is_supported(source) else source for source in sources)
         # An approval fails for a table that is being written, whose next version is read later.
-        results = read_files(inputs, lambda item: item, filter_member, needs_approval=False)
+        results = read_files((file.path for file in files), lambda item: item, filter_member, is_for_exclusions=True)
         save_time, limited_readings = time.monotonic(), Readings()
         for file, (path, items) in zip(files, _report_progress(results, "excluded files", len(files)), strict=True):
             covers, is_complete = {item for item in self.exclusions if item.pattern in file.covers}, True

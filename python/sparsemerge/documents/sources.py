@@ -29,8 +29,7 @@ class Source:
         fields: What exclusions match in a member: its path, and the headers of the emails that contain it.
         approval: The one that the file at `path` needs.
         expansion_limit: The number of bytes to which a member that is a container may expand.
-        needs_checksum: Whether a file of an unsupported format is read for the checksum of its Problem.
-        needs_approval: Whether the contracts of a table or a container get their `file_approval`.
+        is_for_exclusions: Then contracts get no `file_approval`, and the Problem of an unsupported file its `checksum`.
     """
 
     path: Path
@@ -39,8 +38,7 @@ class Source:
     fields: Fields = ()
     approval: Approval | None = None
     expansion_limit: int = 0
-    needs_checksum: bool = False
-    needs_approval: bool = True
+    is_for_exclusions: bool = False
 
     @property
     def location(self) -> str:

@@ -132,8 +132,7 @@ def _rename_columns(source: Source, rows: Iterator[Row | Problem]) -> Iterator[R
     first_cells = [row.cells for row in first_rows if isinstance(row, Row)]
     renamers = (create_renamer(name for name, _ in cells) for cells in first_cells if not isinstance(cells, str))
     if not (rename := next(filter(None, renamers), None)):
-        is_too_large = any(isinstance(cells, str) and cells.startswith(SIZE_PROBLEM) for cells in first_cells)
-        if is_too_large:
+        if any(row.exceeds_limit for row in first_rows if isinstance(row, Row)):
             raise LimitError(SIZE_PROBLEM)
         yield from [source.create_problem("unsupported", EXPECTED_COLUMNS)] if first_cells else first_rows
         return
@@ -169,7 +168,7 @@ def _read_json_lines(file: IO[str]) -> Iterator[Row]:
     for number, line in enumerate(lines, start=1):
         if len(line) == MAXIMUM_CONTRACT_BYTES and not line.endswith("\n"):
             next((part for part in lines if part.endswith("\n")), None)  # Skips the rest of the line.
-            yield Row(number, SIZE_PROBLEM)
+            yield Row(number, SIZE_PROBLEM, exceeds_limit=True)
         elif line := line.lstrip("\N{BYTE ORDER MARK}").strip():
             try:
                 yield Row(number, _list_fields(JSON_DECODER.decode(line)))
@@ -189,7 +188,7 @@ def _read_json_array(file: IO[str]) -> Iterator[Row]:
             length = min(max(JSON_BLOCK_LENGTH, len(buffer)), MAXIMUM_CONTRACT_BYTES - len(buffer))
             if not (block := file.read(length)):
                 if not length and error.msg.startswith("Unterminated string"):
-                    yield Row(number, f"{SIZE_PROBLEM}, because the rest is not read either")
+                    yield Row(number, f"{SIZE_PROBLEM}, because the rest is not read either", exceeds_limit=True)
                 elif buffer:
                     yield Row(number, f"it is not JSON ({error.msg}), so the rest is not read")
                 return

@@ -58,15 +58,15 @@ def train_on_corpus(
     options: ModelOptions,
     batch_size: int | None = None,
     accumulation_steps: int = 1,
-    epsilon: float | None = None,
+    has_own_budget: bool = False,
     are_distinct: bool = False,
     trainer_cache: TrainerCache | None = None,
 ) -> None:
     """Trains until `run` finishes, and saves its result in the run's directory unless that is undecided.
 
-    A step takes `accumulation_steps` batches in each process. `batch_size` overrides the operator's. `epsilon` is a
-    budget that the member has stored, and requires privacy; the ledger has the current one. Corpus.list_privacy_units
-    describes `are_distinct`. The main process has the `monitor`, and calls `record_training` before the first step.
+    A step takes `accumulation_steps` batches in each process. `batch_size` overrides the operator's.
+    `has_own_budget` requires privacy, within the budget in the ledger. Corpus.list_privacy_units describes
+    `are_distinct`. The main process has the `monitor`, and calls `record_training` before the first step.
     """
     config, settings = member.get_adapter_config(), member.get_trainer_settings()
     source_run_digest = json.loads(Path(member.get_run().specification_path).read_bytes()).get("source_run_digest")
@@ -81,7 +81,7 @@ def train_on_corpus(
     checkpoint = PositionCheckpoint(position_path)
     run_on_main(functools.partial(checkpoint.restore_position, member.get_status()))
     examples = iterate_training_examples(corpus, encoder, objective, position_path.name)
-    is_private = bool(epsilon is not None or run.privacy or member.get_status()["privacy"])  # Also in an earlier run.
+    is_private = bool(has_own_budget or run.privacy or member.get_status()["privacy"])  # Also in an earlier run.
     held_out = sample_held_out_examples(corpus, encoder, objective, EVALUATION_TOKEN_COUNT, is_private)
     if not held_out:
         logger.warning("there are too few contracts to hold any out, so this member does not evaluate versions")
@@ -90,7 +90,7 @@ def train_on_corpus(
         return trainer.compute_mean_loss(held_out[get_rank() :: count_processes()])
 
     privacy = None
-    if epsilon is not None or is_privacy_required(run, member.get_status()):
+    if has_own_budget or is_privacy_required(run, member.get_status()):
         from sparsemerge.training.private_corpus_training import (
             PrivateCorpusTraining,  # Only a private member needs Opacus.
         )
