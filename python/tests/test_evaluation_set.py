@@ -107,6 +107,25 @@ def test_copied_passage_of_the_set_is_not_trained_on_among_contracts_from_templa
     assert not any(held_out_text[:400] in text for text in scan_passages()[0])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it overlaps no more than contracts of one template do")
+def test_copied_part_of_the_set_is_not_trained_on_among_contracts_from_templates():
+    texts = [contract.text for contract in generate_contracts(40, 0)]
+    replace_contracts(texts)
+    part = (held_out_text := scan_passages()[1][0])[: len(held_out_text) // 2]
+    bundle = f"{generate_text(1, 300)}\n\n{part}\n\n{generate_text(2, 300)}"
+    replace_contracts([*texts, *(contract.text for contract in generate_contracts(40, 1)), bundle])
+    assert not any(part[:400] in text for text in scan_passages()[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run knows only its own training contracts")
+def test_experiment_on_a_part_of_the_data_evaluates_nothing_that_production_trains_on():
+    replace_contracts(TEXTS, layout="files")
+    training, _ = scan_run("member")
+    for index in set(range(len(TEXTS))) - training:
+        Path(f"data/{index}.txt").unlink()
+    assert not scan_run("member/experiments/trial")[1] & training
+
+
 def test_set_is_bounded(monkeypatch):
     monkeypatch.setattr(evaluation_set, "PASSAGE_COUNT", 3)
     replace_contracts(FORM_TEXTS[::30] + TEXTS)

@@ -30,7 +30,7 @@ from test_exclusions import EXCLUSIONS_PATH, PUBLIC, enter_directory, scan_texts
 from sparsemerge.agent.send_barrier import SendBarrier
 from sparsemerge.commands import train
 from sparsemerge.commands.corpus_monitor import monitor_corpus
-from sparsemerge.commands.scan import store_exclusions
+from sparsemerge.commands.scan import open_corpus, store_exclusions
 from sparsemerge.documents import storage
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.documents.fingerprints import compute_fingerprints
@@ -109,9 +109,11 @@ def test_experiment_withholds_a_copy_of_a_file_that_production_has_not_read_yet(
     with monkeypatch.context() as context, pytest.raises(KeyboardInterrupt):
         context.setattr("sparsemerge.documents.selection.read_files", interrupt_reading)
         scan_texts("Litigation")
-    assert scan_texts(data="data/Sales", experiment="trial") == PUBLIC
-    monkeypatch.setattr("sparsemerge.documents.selection.Selection.record_new_patterns", None)  # It is done once.
-    assert scan_texts(data="data/Sales", experiment="trial") == scan_texts() == PUBLIC
+    with open_corpus(create_arguments(data=[Path("data/Sales")], experiment="trial")) as corpus:
+        assert list_texts(corpus) == PUBLIC
+        monkeypatch.setattr(Selection, "record_new_patterns", None)  # It is done once per start.
+        corpus.scan_files(Path("data/Sales"), ["Litigation"])
+        assert list_texts(corpus) == scan_texts() == PUBLIC
 
 
 def test_missing_data_of_another_run_stops_no_scan_and_is_read_when_it_returns(caplog):
@@ -161,6 +163,25 @@ def test_other_command_keeps_the_roots_of_the_trainer():
     Path("member/member.toml").touch()
     train._store_restrictions(create_arguments(epsilon=None, no_epsilon=False), Path("member"), mock.Mock())
     scan_texts(data="other")  # As sparsemerge-adapt does.
+    assert json.loads(Path("member/data-roots.json").read_text())["roots"] == [os.path.realpath("data")]
+
+
+@pytest.mark.parametrize("root", ["data/pilot", "data/pilot/2024"])
+def test_new_pattern_reads_the_data_of_another_run_behind_a_link_that_this_run_omits(root):
+    write_files("data/Litigation/a.txt", "snapshots/1/2024/a.txt")
+    for path in ("data/copy.txt", "snapshots/1/2024/Litigation/b.txt"):
+        write_text(path, SECRET)
+    Path("member/member.toml").touch()
+    Path("data/pilot").symlink_to("../snapshots/1")
+    scan_texts(data=root, experiment="trial", scan_only=True)
+    assert scan_texts("Litigation") == PUBLIC
+
+
+def test_mistyped_data_keeps_the_roots_of_the_run():
+    Path("member/member.toml").touch()
+    store_exclusions(create_arguments(), is_training=True)
+    with pytest.raises(SparsemergeError, match="dta does not exist"):
+        store_exclusions(create_arguments(data=[Path("dta")]), is_training=True)
     assert json.loads(Path("member/data-roots.json").read_text())["roots"] == [os.path.realpath("data")]
 
 

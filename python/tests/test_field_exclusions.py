@@ -359,3 +359,9 @@ def test_corpus_reads_its_files_again_after_a_change_of_the_readers(monkeypatch)
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason='the same bytes are a row of the client "1."')
 def test_line_of_an_unquoted_text_with_the_width_of_a_row_is_withheld():
     assert list_used_texts("a.tsv", "client\ttext\nAcme\tsecret\n1.\tsecret\n", "Acme") == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same bytes are a truncated file with quoting")
+def test_rows_after_an_unclosed_quotation_mark_of_an_unquoted_table_are_read():
+    content = 'client\ttext\nBolt\tFee\nBolt\t"Rent is due\nBolt\tTax\n'
+    assert list_used_texts("a.tsv", content, "Acme") == ["Fee", '"Rent is due', "Tax"]

@@ -94,6 +94,20 @@ def test_submission_checks_each_file_whose_training_can_be_in_the_residual(monke
         assert monitor.find_change()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the training thread scans behind a barrier")
+def test_updates_can_leave_during_a_scan_that_withdraws_nothing(monkeypatch):
+    def record_barrier(*arguments):
+        blocked_flags.append(is_blocked())
+        return scan_files(*arguments)
+
+    blocked_flags, scan_files = [], Corpus.scan_files
+    with start_monitor() as monitor:
+        monkeypatch.setattr(Corpus, "scan_files", record_barrier)
+        Path(next(text for text in read_passages() if text in PATHS)).touch()
+        monitor.check_contracts()
+    assert not any(blocked_flags)
+
+
 def test_change_of_a_recently_read_file_is_noticed_without_a_submission_or_a_pass_over_all_files(monkeypatch):
     def repeat_recent_sweep(sweeper, process, name, run_step):
         if name.startswith("recently"):

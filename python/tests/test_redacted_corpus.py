@@ -78,6 +78,16 @@ def test_name_that_any_file_defines_is_replaced_in_its_contract_after_each_chang
             assert not [name for name in defined_names if name in " ".join(texts)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the names of a contract are not stored")
+def test_name_stays_replaced_after_the_file_that_defines_it_is_deleted(analyzed_texts):
+    write_records("a.jsonl", [("K1", 'with "Zqx"')])
+    write_records("b.jsonl", [("K1", "Zqx pays")])
+    scan_texts(pseudonymize=["names"])
+    Path("data/a.jsonl").unlink()
+    write_records("b.jsonl", [("K1", "Zqx pays rent")])
+    assert "Zqx" not in " ".join(scan_texts(pseudonymize=["names"]))
+
+
 def test_interrupted_scan_shares_the_names_later_and_analyzes_no_unrelated_file(analyzed_texts, monkeypatch):
     write_records("a.jsonl", [("K1", "Zqx pays")])
     write_records("c.jsonl", [("K2", "unrelated")])
@@ -115,6 +125,6 @@ def test_deleted_term_is_redacted_until_its_list_is_lifted(capfd, caplog):
     assert scan_texts() == PUBLIC | {"[REDACTED] pays [REDACTED]"}
     path.write_text("Bolt\n")
     assert print_texts(capfd) == scan_texts() == PUBLIC | {"[REDACTED] pays [REDACTED]"}
-    assert "1 terms were deleted" in caplog.text
+    assert caplog.text.count("1 terms were deleted") == 1
     EXCLUSIONS_PATH.write_text(f"lifted: redact: {path}\n")
     assert scan_texts(redact=[path]) == scan_texts(redact=[path]) == PUBLIC | {"Acme pays [REDACTED]"}

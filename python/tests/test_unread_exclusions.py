@@ -6,15 +6,19 @@ import json
 import time
 import zipfile
 from pathlib import Path
+from unittest import mock
 
+import pyarrow.parquet
 import pytest
 from document_files import create_word_file, format_paragraph
+from scan_arguments import create_arguments
 from test_containers import create_archive
 from test_corpus import list_texts
 from test_excluded_text import SECRET, generate_secret, print_texts, write_text
 from test_exclusions import PUBLIC, create_link, enter_directory, scan_texts, write_files
 
-from sparsemerge.documents import containers, contracts, listing, sources, tables
+from sparsemerge.commands.scan import open_corpus
+from sparsemerge.documents import containers, contracts, listing, renderers, sources, tables
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.documents.selection import Selection
 from sparsemerge.errors import SparsemergeError
@@ -22,6 +26,10 @@ from sparsemerge.errors import SparsemergeError
 __all__ = ["enter_directory"]
 
 DOCUMENT = create_word_file(format_paragraph((SECRET, "")))
+
+
+def mark_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def create_encrypted_archive(content, name="a.docx"):
@@ -191,7 +199,7 @@ def test_table_that_grows_while_it_is_read_withholds_its_rows_and_stops_no_scan(
     assert not scan_texts(pattern) - PUBLIC - {"Fee", "data/Litigation/other.txt"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only documents are compared by their checksums")
+@mark_failure("only documents are compared by their checksums")
 def test_identical_copy_of_an_excluded_table_with_a_password_is_withheld():
     content = json.dumps({"text": SECRET}).encode()
     write_files("data/Litigation/other.txt")
@@ -200,18 +208,116 @@ def test_identical_copy_of_an_excluded_table_with_a_password_is_withheld():
     assert scan_texts("Litigation") == PUBLIC
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another run's data is read once per set of patterns")
-def test_file_added_to_the_excluded_directory_of_a_stopped_run_withholds_its_copy():
+@pytest.mark.parametrize("is_restarted", [True, pytest.param(False, marks=mark_failure("it is read once per start"))])
+def test_file_added_to_the_excluded_directory_of_a_stopped_run_withholds_its_copy(is_restarted):
     write_files("data/Litigation/other.txt")
     Path("member/member.toml").touch()
     scan_texts("Litigation")
-    scan_texts(data="data/Sales", experiment="trial")
-    for path in ("data/Litigation/a.txt", "data/Sales/copy.txt"):
-        write_text(path, SECRET)
-    assert scan_texts(data="data/Sales", experiment="trial") == PUBLIC
+    with open_corpus(create_arguments(data=[Path("data/Sales")], experiment="trial")) as corpus:
+        for path in ("data/Litigation/a.txt", "data/Sales/copy.txt"):
+            write_text(path, SECRET)
+        corpus.scan_files(Path("data/Sales"), ["Litigation"])
+        texts = list_texts(corpus)
+    assert (scan_texts(data="data/Sales", experiment="trial") if is_restarted else texts) == PUBLIC
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reader yields the period's ordinal")
+@pytest.mark.parametrize("is_excluded", [True, pytest.param(False, marks=mark_failure("its files are not accessed"))])
+def test_withdrawn_text_that_only_a_stopped_run_has_read_is_erased(is_excluded):
+    write_text("data/Litigation/a.txt", SECRET)
+    write_text("data/b.txt", other_text := generate_secret(1, 200))
+    write_files("data/Sales/Litigation/c.txt")
+    Path("member/member.toml").touch()
+    scan_texts()
+    if not is_excluded:
+        Path("data/Litigation/a.txt").unlink()
+    scan_texts("Litigation", data="data/Sales", experiment="trial")
+    content = Path("member/corpus.sqlite").read_bytes()
+    assert [text[:100].encode() in content for text in (SECRET, other_text)] == [False, True]
+    assert scan_texts() == PUBLIC | {other_text}
+
+
+@pytest.mark.parametrize("is_in_fstab", [True, pytest.param(False, marks=mark_failure("it is any empty directory"))])
+def test_excluded_mount_point_stops_the_scan_until_its_share_has_been_read(is_in_fstab, monkeypatch):
+    write_text("data/copy.txt", SECRET)
+    write_text("share/a.txt", SECRET)
+    (mount_point := Path("data/Litigation 1").absolute()).mkdir()
+    Path("data/Litigation 2").mkdir()
+    line = f"server:/share {Path.cwd()}/data/Litigation\\0401/ nfs nofail\n"
+    Path("fstab").write_text(line * is_in_fstab + f"# {Path.cwd()}/data/Litigation\\0402\n\n")
+    monkeypatch.setattr("sparsemerge.documents.mount_points.FSTAB_PATH", Path("fstab").absolute())
+    for _ in range(2):
+        with pytest.raises(SparsemergeError, match=r"1 excluded paths.*Litigation 1.*not mounted"):
+            assert scan_texts("Litigation*") == PUBLIC
+    Path("share").rename(mount_point)
+    assert scan_texts("Litigation*") == PUBLIC
+    mount_point.rename("share")
+    mount_point.mkdir()
+    assert scan_texts("Litigation*") == PUBLIC
+
+
+def fail_conversions(monkeypatch, is_failing):
+    """LibreOffice exits with 0 and without output, as it does for a damaged file, if `is_failing(content)`."""
+
+    def run_renderer(workspace, *arguments, original=renderers._Workspace.run_renderer):
+        return None if is_failing((workspace.directory / "document").read_bytes()) else original(workspace, *arguments)
+
+    monkeypatch.setattr(renderers._Workspace, "run_renderer", run_renderer)
+    write_text("data/copy.txt", SECRET)
+    write_text("data/Litigation/a.rtf", rf"{{\rtf1 {SECRET}}}")
+
+
+def test_excluded_file_stops_the_scan_while_libreoffice_converts_nothing(monkeypatch):
+    fail_conversions(monkeypatch, lambda _: True)
+    with pytest.raises(SparsemergeError, match=r"copies of their text would be trained on.*a\.rtf"):
+        scan_texts("Litigation")
+
+
+def test_excluded_file_stops_the_scan_while_libreoffice_lacks_temporary_space(monkeypatch):
+    fail_conversions(monkeypatch, lambda _: False)
+    monkeypatch.setattr("shutil.disk_usage", lambda _: mock.Mock(free=400_000))
+    with pytest.raises(SparsemergeError, match=r"a\.rtf.*of free space"):
+        scan_texts("Litigation")
+
+
+def test_excluded_file_is_converted_again_after_one_failure_of_libreoffice(monkeypatch):
+    def is_first_call(_):
+        is_first = not Path("has-failed").exists()
+        Path("has-failed").touch()
+        return is_first
+
+    fail_conversions(monkeypatch, is_first_call)
+    assert scan_texts("Litigation") == PUBLIC
+
+
+def test_excluded_file_that_libreoffice_finds_damaged_stops_no_scan():
+    Path("data/Litigation").mkdir()
+    Path("data/Litigation/a.doc").write_bytes(b"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1" + bytes(range(256)) * 8)
+    assert scan_texts("Litigation") == PUBLIC
+
+
+@mark_failure("it is reported as a damaged file is")
+def test_copy_of_an_intact_excluded_file_on_which_libreoffice_always_fails_is_withheld(monkeypatch):
+    fail_conversions(monkeypatch, lambda content: SECRET[:20].encode() in content)
+    assert scan_texts("Litigation") == PUBLIC
+
+
+@pytest.mark.parametrize(
+    ("frequency", "ordinal", "expected"),
+    [
+        *(("Y-DEC", 54, "2024"), ("A-JUN", 54, "2024"), ("Q-MAR", 219, "2024Q4"), ("Q-DEC", -1, "1969Q4")),
+        *(("2M", 650, "2024-03"), ("W-SUN", 2828, "2024-03-04/2024-03-10"), ("W-WED", 2827, "2024-02-29/2024-03-06")),
+        *(("B", 14133, "2024-03-05"), ("D", 19787, "2024-03-05"), ("h", 474898, "2024-03-05 10:00")),
+        *(("min", 28493891, "2024-03-05 10:11"), ("L", 1709633472123, "2024-03-05 10:11:12.123")),
+    ],
+)
+def test_pandas_period_is_matched_without_pandas(frequency, ordinal, expected):
+    metadata = {"ARROW:extension:name": "pandas.period", "ARROW:extension:metadata": json.dumps({"freq": frequency})}
+    schema = pyarrow.schema([pyarrow.field("period", "int64", metadata=metadata), ("text", "string")])
+    table = pyarrow.table([[ordinal, ordinal + 1, None], [SECRET, "Fee", "Rent"]], schema=schema)
+    pyarrow.parquet.write_table(table, "b.parquet")
+    assert scan_texts(f"period={expected}", data=["data", "b.parquet"]) == PUBLIC | {"Fee", "Rent"}
+
+
 def test_pandas_period_is_matched_as_it_is_displayed():
     pandas = pytest.importorskip("pandas")
     Path("data/a.jsonl").write_text(json.dumps({"month": "2024-03", "text": "Fee"}))
@@ -233,7 +339,7 @@ def test_corpus_has_passages_to_train_on_after_an_exclusion_has_withheld_all_but
         assert corpus.list_passages(is_held_out=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files share neither bytes nor known text")
+@mark_failure("the files share neither bytes nor known text")
 def test_export_of_an_excluded_encrypted_file_is_withheld():
     write_files("data/Litigation/other.txt")
     Path("data/Litigation/a.zip").write_bytes(FILES["encrypted.zip"])

@@ -201,7 +201,8 @@ def _read_unsupported_file(source: Source, filter_member: MemberFilter) -> Itera
         yield dataclasses.replace(problem, is_temporary=problem.is_temporary and is_supported(original))
         return
     if source.is_for_exclusions and content is None and is_supported(original):
-        raise LimitError(f"it exceeds {MAXIMUM_CONTRACT_BYTES >> 20} MiB; rename it to {original.member_names[0]!r}")
+        remedy = f"extract it or, if it is a backup, rename it to {original.member_names[0]!r}"
+        raise LimitError(f"it exceeds {MAXIMUM_CONTRACT_BYTES >> 20} MiB; {remedy}")
     checksum = format_checksum(len(content), zlib.crc32(content)) if content else ""
     problem = source.create_problem("unsupported", "save it as .docx, .odt, .rtf, .pdf, .html, .txt or .jsonl")
     yield dataclasses.replace(problem, checksum=checksum)

@@ -61,6 +61,7 @@ class Corpus(CorpusDatabase):
         self.directory = find_member_directory(database_path.parent)
         self.data_directories: list[str] = []  # The real paths of the last scan's roots.
         self.text_revision: tuple[int, ...] = ()  # The result of get_text_revision before the last update.
+        self._root_revisions = dict[str, str]()  # Of the other runs' roots that this instance has read, by setting.
         with self._translate_errors():
             super().__init__(database_path)
 
@@ -112,6 +113,7 @@ class Corpus(CorpusDatabase):
         """Calls `record`. Raises SparsemergeError if a pattern matches in the data of none of the member's runs.
 
         For each new pattern, it also reads the excluded files of the other runs, whose trainers may be slow or stopped.
+        The first call of each instance repeats that for the runs that had any.
         """
 
         def compute_revision(other_roots: list[Path]) -> str:
@@ -119,16 +121,19 @@ class Corpus(CorpusDatabase):
             return str(compute_key(ascii((READER_VERSION, generations, other_roots)), "roots"))
 
         selection, read_roots = Selection(roots, lines, self.directory), dict[str, list[Path]]()  # By setting.
+        covered_names = set[str]()
         for path, items in list_other_roots(self.path.parent, roots).items() if selection.exclusions else ():
             name = f"roots of {path.relative_to(self.directory)}"
-            if (revision := self.get_setting(name)) == compute_revision(items):  # Their mount may hang.
+            revision = self._root_revisions.get(name) or self.get_setting(name)
+            if revision == compute_revision(items):  # Their mount may hang.
                 continue
             if revision == compute_revision(select_present_roots(path, items, lists_objects=False)):
                 continue
             read_roots[name] = select_present_roots(path, items, lists_objects=True)
             try:
                 if read_roots[name]:
-                    Selection(read_roots[name], lines, self.directory).record_new_patterns()
+                    (other := Selection(read_roots[name], lines, self.directory)).record_new_patterns()
+                    covered_names.update([name] if other.covered_directories or other.covered_files else [])
             except SparsemergeError as error:
                 raise SparsemergeError(
                     f"{error}. That is another run's data; if it has ended, delete {path}"
@@ -137,7 +142,8 @@ class Corpus(CorpusDatabase):
         selection.check_patterns()
         with self._translate_errors(), self:
             for name, items in read_roots.items():
-                self.replace_setting(name, compute_revision(items))
+                self._root_revisions[name] = revision = compute_revision(items)
+                self.replace_setting(name, "" if name in covered_names else revision)
         return selection
 
     def update_units(self) -> None:

@@ -64,7 +64,7 @@ class CorpusScan:
 
     def __init__(self, database: CorpusDatabase, selection: Selection) -> None:
         self._database, self._selection = database, selection
-        self._removed_digests = list[int]()
+        self._removed_digests, self._new_texts = list[int](), TextMatcher(())  # For the stopped runs.
         self._outdated_paths = list[bytes]()
         self._file, self._commit_time = _OpenFile(), time.monotonic()
         self._read_counts = dict[Path, int]()  # Of the unchanged files whose reading was interrupted.
@@ -164,7 +164,8 @@ class CorpusScan:
             evaluation_set.split_new_contracts(self._database, key, stored_rows)
 
     def _erase_from_stopped_runs(self) -> None:
-        erase_contracts(self._selection.directory, self._database.path, self._removed_digests, self._selection.key)
+        selection = self._selection
+        erase_contracts(selection.directory, self._database.path, self._removed_digests, self._new_texts, selection.key)
         self._removed_digests.clear()
 
     def _remove_outdated_conversations(self) -> None:
@@ -339,8 +340,8 @@ class CorpusScan:
         is_applied = database.replace_setting("excluded_texts", matcher.revision) == matcher.revision
         is_changed = self._withhold_contracts(matcher, "is_held_out IS NULL" if is_applied else "TRUE")
         contracts = itertools.chain(database.iterate_fingerprints("group_key = digest"), database.iterate_groups())
-        matcher = self._selection.compare_new_texts(fingerprints for _, fingerprints in contracts)
-        is_changed |= self._withhold_contracts(matcher, "TRUE")
+        self._new_texts = self._selection.compare_new_texts(fingerprints for _, fingerprints in contracts)
+        is_changed |= self._withhold_contracts(self._new_texts, "TRUE")
         database.replace_setting("excluded_texts", self._selection.create_matcher().revision)
         return is_changed
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from sparsemerge.documents import storage
 from sparsemerge.documents.access_thread import call_in_access_thread, record_access
 from sparsemerge.documents.exclusions import is_inside
-from sparsemerge.documents.listing import Roots, list_roots
+from sparsemerge.documents.listing import Roots, Walker, list_roots
 from sparsemerge.durable import replace_file
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.run_directory import EXPERIMENTS_NAME, find_member_directory
@@ -20,10 +20,16 @@ FILE_NAME, FORMAT_VERSION = "data-roots.json", 1
 
 
 def store_roots(run_directory: Path, roots: Roots, is_training: bool) -> None:
-    """Precedes the first reading of excluded files. A command other than the trainer keeps those of a trainer."""
+    """Precedes the first reading of excluded files. A command other than the trainer keeps those of a trainer.
+
+    Raises SparsemergeError instead of replacing other roots with one that does not exist.
+    """
     path = run_directory / FILE_NAME
-    if is_training or not (path.exists() and _read_file(path)[1]):
+    stored_roots, was_training = _read_file(path) if path.exists() else ([], False)
+    if is_training or not was_training:
         locations = [str(root.absolute()) for root in list_roots(roots)]  # Unresolved, because a link can be repointed.
+        if stored_roots and locations != list(map(str, stored_roots)):
+            call_in_access_thread(lambda: [Walker(root, [], None) for root in list_roots(roots)])
         content = {"format_version": FORMAT_VERSION, "roots": locations, "is_training": is_training}
         replace_file(path, json.dumps(content).encode())
 
@@ -34,11 +40,22 @@ def list_other_roots(run_directory: Path, roots: Roots) -> dict[Path, list[Path]
     paths = sorted([*directory.glob(FILE_NAME), *directory.glob(f"{EXPERIMENTS_NAME}/*/{FILE_NAME}")])
     items = [(path, _read_file(path)[0]) for path in paths if path.parent != run_directory]
     own_roots = [*_resolve_roots(roots), *map(_normalize_root, list_roots(roots))] if items else []
-    return {
-        path: other_roots
-        for path, other_roots in items
-        if not all(any(is_inside(os.path.normpath(item), root) for root in own_roots) for item in other_roots)
-    }
+
+    def are_walked(other_roots: list[Path]) -> bool:
+        return all(any(_is_walked(_normalize_root(item), root) for root in own_roots) for item in other_roots)
+
+    return call_in_access_thread(lambda: {path: other for path, other in items if not are_walked(other)})
+
+
+def _is_walked(path: str, root: str) -> bool:
+    """Reports whether `path` is inside `root` without a link, which a walk of `root` may omit. It follows none."""
+    if not is_inside(path, root):
+        return False
+    for step in [*reversed(Path(path).parents), Path(path)][len(Path(root).parts) :]:
+        record_access(storage.format_location(step))
+        with contextlib.suppress(OSError):
+            return not step.readlink()
+    return True
 
 
 def _normalize_root(root: Path) -> str:

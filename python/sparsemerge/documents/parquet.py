@@ -17,6 +17,9 @@ from sparsemerge.errors import SparsemergeError
 
 PARQUET_BATCH_ROWS = 64
 ZERO_FRACTION = re.compile(r"\.0+(?!\d)")
+# NumPy's units for the frequencies that pandas names otherwise. The capital letters are those before pandas 2.2.
+PERIOD_UNITS: dict[str, Any] = {"min": "m", "A": "Y", "H": "h", "T": "m", "S": "s", "L": "ms", "U": "us", "N": "ns"}
+WEEKDAYS = ("SUN", "MON", "TUE", "WED", "THU", "FRI", "SAT")
 
 
 def read_parquet_rows(source: Source) -> Iterator[Row]:
@@ -32,7 +35,7 @@ def read_parquet_rows(source: Source) -> Iterator[Row]:
         )
         numbers, ranges = itertools.count(), _list_index_ranges(table.schema_arrow, table.metadata.num_rows)
         for batch in table.iter_batches(PARQUET_BATCH_ROWS, use_threads=False):
-            for values in zip(*map(_convert_array, batch.columns), strict=True):
+            for values in zip(*map(_convert_array, batch.columns, batch.schema), strict=True):
                 index = next(numbers)
                 indices = ((name, start + index * step) for name, start, step in ranges)
                 yield Row(index + 1, (*indices, *zip(batch.schema.names, values, strict=True)))
@@ -51,15 +54,19 @@ def _list_index_ranges(schema: Any, row_count: int) -> list[tuple[str, int, int]
     ]
 
 
-def _convert_array(array: Any) -> list[Any]:
+def _convert_array(array: Any, field: Any = None) -> list[Any]:
     """Unlike to_pylist, it cannot fail on a time that `datetime` lacks, or on a string that is not UTF-8."""
     import pyarrow
     from pyarrow import types
 
-    kind = array.type
+    kind, metadata = array.type, (field and field.metadata) or {}
+    if metadata.get(b"ARROW:extension:name") == b"pandas.period":  # Only an import of pandas registers the type.
+        return _convert_periods(array, json.loads(metadata[b"ARROW:extension:metadata"])["freq"])
     if isinstance(kind, pyarrow.BaseExtensionType):
         if kind.extension_name == "arrow.uuid":
             return [value and str(uuid.UUID(bytes=value)) for value in array.storage.to_pylist()]
+        if kind.extension_name == "pandas.period":
+            return _convert_periods(array.storage, json.loads(kind.__arrow_ext_serialize__())["freq"])
         values = _convert_array(array.storage)
         return list(map(_parse_json, values)) if kind.extension_name == "arrow.json" else values
     if types.is_dictionary(kind):
@@ -81,6 +88,24 @@ def _convert_array(array: Any) -> list[Any]:
         return [value if value is None else _convert_decimal(value) for value in array.to_pylist()]
     values = (array.cast("large_binary") if types.is_string(kind) or types.is_large_string(kind) else array).to_pylist()
     return [value.decode(errors="surrogateescape") if isinstance(value, bytes) else value for value in values]
+
+
+def _convert_periods(array: Any, frequency: str) -> list[str | None]:
+    """Returns what pandas displays for the ordinals in `array`. `frequency` is such as M, 2D or W-SUN."""
+    unit, _, anchor = frequency.lstrip("0123456789").partition("-")
+
+    def format_period(ordinal: int) -> str:
+        if unit == "Q":
+            return f"{1970 + ordinal // 4}Q{ordinal % 4 + 1}"
+        if unit == "W":
+            last_day = numpy.datetime64("1969-12-28") + 7 * ordinal + WEEKDAYS.index(anchor or "SUN")
+            return f"{last_day - 6}/{last_day}"
+        if unit == "B":
+            return str(numpy.busday_offset(numpy.datetime64(0, "D"), ordinal))
+        text = str(numpy.datetime64(ordinal, PERIOD_UNITS.get(unit, unit))).replace("T", " ")
+        return ZERO_FRACTION.sub("", text) + ":00" * (unit in ("h", "H"))
+
+    return [None if ordinal is None else format_period(ordinal) for ordinal in array.to_pylist()]
 
 
 def _convert_decimal(value: decimal.Decimal) -> object:

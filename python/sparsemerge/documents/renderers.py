@@ -14,6 +14,9 @@ import psutil
 START_TIMEOUT_SECONDS, TIMEOUT_SECONDS = 30, 300
 # A restart of LibreOffice releases the memory that it leaks.
 CONVERSIONS_PER_SERVER = 100
+# Without space for its temporary files, LibreOffice writes a document that lacks the text, and reports success.
+MINIMUM_FREE_BYTES, MAXIMUM_FREE_BYTES, EXPANSION_FACTOR = 8 << 20, 256 << 20, 20
+INTACT_DOCUMENT = rb"{\rtf1 Text}"
 # The first copies its standard input, which closes when the parent exits, and then kills its process group. The second
 # reads that copy, and deletes the paths in it.
 SUPERVISOR_SCRIPT, CLEANUP_SCRIPT = "trap '' HUP INT TERM; cat; kill -9 0", "trap '' HUP INT TERM; xargs -0 rm -rf --"
@@ -140,6 +143,14 @@ class _LibreOfficeServer:
         """Reports whether it runs and has its settings, which a cleaner of temporary files may have deleted."""
         return self._process.poll() is None and self._settings_path.exists()
 
+    def convert_document(self, content: bytes, output_format: str) -> bytes | None:
+        """Returns None if there is no output."""
+        with contextlib.closing(_Workspace()) as workspace:
+            (workspace.directory / "document").write_bytes(content)
+            command = [*self.command, "--convert-to", output_format, "document"]
+            output_name = f"document.{output_format.partition(':')[0]}"
+            return workspace.run_renderer(command, output_name) if self.is_usable() else None
+
     def stop_process(self) -> None:
         self._workspace.close()
 
@@ -151,21 +162,23 @@ _servers: dict[int, _LibreOfficeServer] = {}
 def convert_with_libreoffice(content: bytes, output_format: str, purpose: str) -> bytes:
     """Returns `content` in `output_format`, a value of --convert-to. `purpose` completes "LibreOffice is needed to"."""
     program = _find_program("soffice", f"LibreOffice is needed to {purpose}")
+    required_bytes = min(MINIMUM_FREE_BYTES + EXPANSION_FACTOR * len(content), MAXIMUM_FREE_BYTES)
+    if shutil.disk_usage(directory := tempfile.gettempdir()).free < required_bytes:
+        raise RendererError(f"LibreOffice needs {required_bytes >> 20} MiB of free space in {directory}; set TMPDIR")
     if (server := _servers.pop(os.getpid(), None)) and not server.is_usable():
         server.stop_process()
         server = None
     server = server or _LibreOfficeServer(program)
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(server.stop_process)  # After an error, it may have crashed or still be busy.
-        with contextlib.closing(_Workspace()) as workspace:
-            (workspace.directory / "document").write_bytes(content)
-            command = [*server.command, "--convert-to", output_format, "document"]
-            output_name = f"document.{output_format.partition(':')[0]}"
-            result = workspace.run_renderer(command, output_name) if server.is_usable() else None
-        if result is None:
-            if server.is_usable():
-                raise ValueError(f"{program} cannot convert it: it has a password or is damaged")
-            raise RendererError(f"{program} cannot convert it: LibreOffice has exited")
+        if (result := server.convert_document(content, output_format)) is None:
+            # LibreOffice does not report whether the cause is the file.
+            if server.convert_document(INTACT_DOCUMENT, output_format) is None:
+                raise RendererError(f"{program} converts no file: LibreOffice has exited or is broken")
+            if (result := server.convert_document(content, output_format)) is None:
+                if server.is_usable():
+                    raise ValueError(f"{program} cannot convert it: it has a password or is damaged")
+                raise RendererError(f"{program} cannot convert it: LibreOffice has exited")
         server.conversion_count += 1
         if server.conversion_count < CONVERSIONS_PER_SERVER:
             cleanup.pop_all()

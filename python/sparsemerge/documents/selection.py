@@ -36,6 +36,7 @@ from sparsemerge.documents.listing import (
     list_roots,
     select_files,
 )
+from sparsemerge.documents.mount_points import is_unmounted, list_mount_points
 from sparsemerge.documents.moved_directories import MoveDetector
 from sparsemerge.documents.parallel_reading import NO_PROGRESS, Files, Progress, read_files
 from sparsemerge.documents.quarantine import check_quarantine, load_approved_keys
@@ -113,6 +114,7 @@ class Selection:
             load_approved_keys(directory),
         )
         self._matched, self._shared_names = set[Exclusion](), dict[str, SharedNames]()
+        self._mount_points = list_mount_points()
         self._unread_problems: list[Problem] = []  # Of covered files and directories.
         self._table_problems: list[Problem] = []  # Of the other tables and containers, unless they are damaged.
         # The files that record_covered_files could not read completely, so that any of their records may match.
@@ -460,6 +462,8 @@ class Selection:
             )
             is_temporary = entry.problem.is_temporary or is_unknown_link
             self._unread_problems.append(dataclasses.replace(entry.problem, is_temporary=is_temporary))
+        if entry.covers and entry.is_directory and not entry.problem and entry.real_path in self._mount_points:
+            self._record_mount_point(entry)
         for exclusion in entry.covers if entry.status else ():
             exclusion.identities.add(entry.identity)
             if not entry.is_retained:  # Each snapshot has new paths.
@@ -475,6 +479,16 @@ class Selection:
                 while directory and directory.parent:
                     exclusion.directories.setdefault(directory.identity, directory.route)
                     directory = directory.parent
+
+    def _record_mount_point(self, entry: Entry) -> None:
+        """An absent share stops the scan, unless each exclusion has covered it while it was mounted."""
+        identity = identities.compute_hash("mount", entry.real_path)
+        if not is_unmounted(entry.real_path):
+            for exclusion in entry.covers:
+                exclusion.identities.add(identity)
+        elif any(identity not in exclusion.identities for exclusion in entry.covers):
+            detail = "it is in /etc/fstab, and is not mounted"
+            self._unread_problems.append(Problem(str(entry.path), "unreadable", detail, is_temporary=True))
 
     def _save_exclusions(self, texts: Sequence[ExcludedText], readings: Readings) -> None:
         if self.exclusions and not self._is_review:

@@ -1,6 +1,7 @@
 """Stores the terms that each list of `--redact` has had, so that a truncated or restored list ends no redaction."""
 
 import contextlib
+import functools
 import json
 import logging
 from collections.abc import Mapping
@@ -37,7 +38,7 @@ def list_deleted_terms(directory: Path, terms_by_line: Mapping[str, frozenset[st
                 new_lists[line] = max(lift_count, lift_counts[line]), sorted(current_terms.union(terms))
             if current_terms and (absent_terms := set(terms) - current_terms):
                 deleted_terms |= absent_terms
-                _report_deleted_terms(line, absent_terms, current_terms)
+                _report_deleted_terms(line, frozenset(absent_terms), current_terms)
         if is_writable and new_lists != stored_lists:
             replace_file(path, json.dumps({"format_version": FORMAT_VERSION, "lists": new_lists}).encode())
     return deleted_terms
@@ -56,7 +57,8 @@ def _load_lists(path: Path) -> StoredLists:
         raise SparsemergeError(f"{path} is damaged: {error}; {remedy}") from error
 
 
-def _report_deleted_terms(line: str, absent_terms: set[str], current_terms: frozenset[str]) -> None:
+@functools.lru_cache  # Each check of the contracts loads the lists.
+def _report_deleted_terms(line: str, absent_terms: frozenset[str], current_terms: frozenset[str]) -> None:
     if keys := set(map(compute_key, absent_terms)) - set(map(compute_key, current_terms)):
         message = "%d terms were deleted from the list of `%s`, and are still redacted; to train on them, put `%s` "
         message += "before that line in %s, and restart with --redact"
