@@ -286,7 +286,8 @@ def test_excluded_file_is_converted_again_after_one_failure_of_libreoffice(monke
         return is_first
 
     fail_conversions(monkeypatch, is_first_call)
-    assert scan_texts("Litigation") == PUBLIC
+    (contract,) = contracts.read_file(Path("data/Litigation/a.rtf"))
+    assert getattr(contract, "text", contract) == SECRET
 
 
 def test_excluded_file_that_libreoffice_finds_damaged_stops_no_scan():
