@@ -10,6 +10,9 @@ import (
 	"sparsemerge/internal/platform/identity"
 )
 
+// releaseQueryCount exceeds 1 because a running replica can miss peerQueryTimeout. A stopped one refuses each connection at once.
+const releaseQueryCount = 5
+
 // applyEarlierCommand applies a command of an earlier release. Its proposer runs that release, and computes the result itself.
 func (m *machine) applyEarlierCommand(content []byte) error {
 	m.mutex.Lock()
@@ -61,53 +64,60 @@ func (m *machine) isUpgraded() bool {
 
 // upgradeState returns once the state has round.FormatVersion. It fails while a replica runs an earlier release.
 func (l *commandLog) upgradeState(ctx context.Context) error {
+	_, err := l.attemptUpgrade(ctx)
+	return err
+}
+
+// attemptUpgrade is upgradeState, and returns the replicas of an earlier release with its error.
+func (l *commandLog) attemptUpgrade(ctx context.Context) (earlierIDs []uint64, _ error) {
 	if l.machine.isUpgraded() {
-		return nil
+		return nil, nil
 	}
 	if err := l.waitForBarrier(ctx); err != nil || l.machine.isUpgraded() {
-		return err
+		return nil, err
 	}
-	if err := checkPeerReleases(l.peers.queryPeers(ctx, nil)); err != nil {
-		return err
+	if earlierIDs, err := checkPeerReleases(ctx, func() []peerResponse { return l.peers.queryPeers(ctx, nil) }); err != nil {
+		return earlierIDs, err
 	}
 	// A cluster that is erased and used again must not repeat the numbers of its earlier commands.
 	upgrade := &round.Upgrade{CommandCount: uint64(identity.GetWallTime().UnixMicro())}
 	if _, err := l.replicateCommand(ctx, &round.Command{FormatVersion: round.FormatVersion, Upgrade: upgrade}, nil); err != nil {
-		return err
+		return nil, err
 	}
-	return l.waitForBarrier(ctx)
+	return nil, l.waitForBarrier(ctx)
 }
 
 // upgradeOrResign is the leader's task. Until the upgrade only replicas of an earlier release can run rounds, so one of them must lead.
 func (l *commandLog) upgradeOrResign(ctx context.Context) error {
-	err := l.upgradeState(ctx)
-	if !errors.Is(err, errEarlierRelease) {
-		return err
-	}
-	var successors []uint64
-	for _, peer := range l.peers.queryPeers(ctx, nil) {
-		if errors.Is(peer.err, errEarlierRelease) {
-			successors = append(successors, peer.id)
-		}
-	}
-	if len(successors) == 0 {
+	earlierIDs, err := l.attemptUpgrade(ctx)
+	if len(earlierIDs) == 0 {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, leadershipTransferTimeout)
 	defer cancel()
-	return l.node.TransferLeadership(ctx, successors...)
+	return l.node.TransferLeadership(ctx, earlierIDs...)
 }
 
-// checkPeerReleases does not wait for a minority that is down. If it returns with an earlier release, it stops at the upgrade's entry.
-func checkPeerReleases(peers []peerResponse) error {
-	var failures []error
-	for _, peer := range peers {
-		if peer.err != nil {
-			failures = append(failures, fmt.Errorf("coordinator %d: %w", peer.id, peer.err))
+// checkPeerReleases does not wait for a minority that fails releaseQueryCount queries. If that returns with an earlier release,
+// it stops at the upgrade's entry.
+func checkPeerReleases(ctx context.Context, queryPeers func() []peerResponse) (earlierIDs []uint64, _ error) {
+	for range releaseQueryCount {
+		peers := queryPeers()
+		var failures []error
+		for _, peer := range peers {
+			if peer.err != nil {
+				failures = append(failures, fmt.Errorf("coordinator %d: %w", peer.id, peer.err))
+			}
+			if errors.Is(peer.err, errEarlierRelease) {
+				earlierIDs = append(earlierIDs, peer.id)
+			}
+		}
+		if len(earlierIDs) > 0 || 2*len(failures) >= len(peers) {
+			return earlierIDs, fmt.Errorf("this coordinator serves once the others run its release; upgrade or start %w", errors.Join(failures...))
+		}
+		if len(failures) == 0 {
+			break
 		}
 	}
-	if err := errors.Join(failures...); errors.Is(err, errEarlierRelease) || 2*len(failures) >= len(peers) {
-		return fmt.Errorf("this coordinator serves once the others run its release; upgrade or start %w", err)
-	}
-	return nil
+	return nil, ctx.Err() // A canceled query does not show that its peer is down.
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -29,9 +30,30 @@ func TestTheUpgradeWaitsForAMajorityAndForEveryRunningReplica(t *testing.T) {
 			}))
 			defer server.Close()
 			_, err := (&peerSet{client: server.Client()}).queryPeer(t.Context(), server.Listener.Addr().String(), nil)
-			responses := []peerResponse{{id: 1}, {id: 2, err: err}}
-			require.Equal(t, peer.allowsWithTwo, checkPeerReleases(responses) == nil)
-			require.Equal(t, peer.allowsWithThree, checkPeerReleases(append(responses, peerResponse{id: 3})) == nil)
+			responses := []peerResponse{{id: 1}, {id: 2, err: err}, {id: 3}}
+			for count, expected := range map[int]bool{2: peer.allowsWithTwo, 3: peer.allowsWithThree} {
+				_, err := checkPeerReleases(t.Context(), func() []peerResponse { return responses[:count] })
+				require.Equal(t, expected, err == nil, "%d replicas", count)
+			}
 		})
 	}
+}
+
+func TestQueryThatTimesOutOrIsCanceledDoesNotAllowTheUpgrade(t *testing.T) {
+	failures := []error{context.DeadlineExceeded, context.DeadlineExceeded, errEarlierRelease}
+	earlierIDs, err := checkPeerReleases(t.Context(), func() []peerResponse {
+		failure := failures[0]
+		failures = failures[1:]
+		return []peerResponse{{id: 1}, {id: 2}, {id: 3, err: failure}}
+	})
+	require.ErrorIs(t, err, errEarlierRelease)
+	require.Equal(t, []uint64{3}, earlierIDs)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err = checkPeerReleases(ctx, func() []peerResponse {
+		cancel()
+		return []peerResponse{{id: 1}, {id: 2}, {id: 3, err: ctx.Err()}}
+	})
+	require.ErrorIs(t, err, context.Canceled)
 }
