@@ -200,16 +200,16 @@ func (r *reception) waitForTurn(directory placement.Directory, first placement.A
 }
 
 // openBody returns the update. An earlier attempt, also at another store, may have left it on this one's disk.
-func (r *reception) openBody() io.ReadCloser {
+func (r *reception) openBody() (_ io.ReadCloser, isLocalCopy bool) {
 	if files, name := r.intake.store.files, r.upload.AnnouncedDigest; files.HasBlob(name) && files.GetSize(name) == r.upload.Size {
 		// The header is signed by this member, so it cannot name another one's update.
 		if prefix, err := files.ReadPrefix(name, int64(protocol.UpdateOverhead)); err == nil && bytes.Equal(prefix, r.upload.Header) {
 			if file, err := files.OpenFile(name); err == nil {
-				return file
+				return file, true
 			}
 		}
 	}
-	return io.NopCloser(io.MultiReader(bytes.NewReader(r.upload.Header), r.request.Body))
+	return io.NopCloser(io.MultiReader(bytes.NewReader(r.upload.Header), r.request.Body)), false
 }
 
 // askCoordinator returns a refusal as the error. A sender that disconnects does not keep its refusal from the audit log.
@@ -233,7 +233,7 @@ func newIncompleteRefusal(_ int, err error) *protocol.Refusal {
 
 // receivePayload fills spool, validates its content, and sets the second step's fields of r.upload.
 func (r *reception) receivePayload(spool *spool, terms placement.Terms) error {
-	body := r.openBody()
+	body, isLocalCopy := r.openBody()
 	defer body.Close()
 	if err := spool.receiveContent(func(chunk []byte) error {
 		if refusal := newIncompleteRefusal(io.ReadFull(body, chunk)); refusal != nil {
@@ -258,11 +258,16 @@ func (r *reception) receivePayload(spool *spool, terms placement.Terms) error {
 	if err != nil {
 		return err
 	}
+	contentDigest := digest.ComputeSHA256(content)
+	if isLocalCopy && contentDigest != r.upload.AnnouncedDigest { // OpenFile trusts a recent verification.
+		_, _ = r.intake.store.files.ReadBlob(r.upload.AnnouncedDigest) // It marks the file as corrupt, so that a retry reads the request.
+		return protocol.NewRefusal(protocol.CodeIncomplete, "this store's copy of update %s is corrupt; send it again", r.upload.AnnouncedDigest)
+	}
 	payload := content[protocol.UpdateOverhead:]
 	if err := r.header.CheckPayload(payload); err != nil {
 		return err
 	}
-	r.upload.Digest = digest.ComputeSHA256(content)
+	r.upload.Digest = contentDigest
 	summary, err := protocol.CheckBounds(partitioning.WithChecksumKey(terms.ChecksumKey), terms.Plan, r.header.Weight, payload)
 	r.upload.Checksum, r.upload.EntryCount = summary.Checksum, summary.EntryCount
 	return err

@@ -322,3 +322,28 @@ func TestRepeatedPendingUpdateIsCopiedAgainOnlyIfNoMajorityHasIt(t *testing.T) {
 	}
 	c.waitUntil(func() bool { return c.countCopies(payload.Digest) == 3 })
 }
+
+func TestCorruptLocalCopyGivesAResentUpdateNoFinalRefusal(t *testing.T) {
+	c := startCluster(t, 1, 2, 3)
+	update := c.signUpdate(1, 1, 1)
+	payload, _ := c.saveUpdate(1, 1)
+	c.waitUntil(func() bool { return c.countCopies(payload.Digest) == 3 })
+	file, err := c.stores[0].OpenPayload(payload.Digest)
+	require.NoError(t, err)
+	defer file.Close()
+	info, err := file.Stat()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(file.Name(), append(bytes.Clone(update[:payload.Size-8]), "replaced"...), 0o600))
+	require.NoError(t, os.Chtimes(file.Name(), info.ModTime(), info.ModTime())) // A hardware fault changes no modification time.
+
+	resendUpdate := func() error {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", bytes.NewReader(update))
+		request.Header.Set(protocol.HeaderUpdateDigest, payload.Digest.String())
+		_, err := c.receiveRequest(NewIntake(c.stores[0].Store), request, false)
+		return err
+	}
+	if err := resendUpdate(); err != nil { // It succeeds if the file's verification has expired.
+		require.True(t, protocol.GetCode(err).IsRetryable(), err)
+		require.NoError(t, resendUpdate())
+	}
+}
