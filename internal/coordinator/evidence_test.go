@@ -11,6 +11,7 @@ import (
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator/evidence"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 // pathTransport calls onPath before it sends a request for path.
@@ -150,4 +151,33 @@ func TestEvidenceMovesToALaterVersionIfItsOwnExpires(t *testing.T) {
 		}
 	}
 	require.Greater(t, exportAndVerify(slow.Client).Version, index.Version)
+}
+
+func TestEvidenceOutlastsVersionsThatExpireBeforeTheirPlanIsRequested(t *testing.T) {
+	f := startRun(t, 1, func(settings *protocol.RunSettings) {
+		settings.Rounds, settings.CheckpointInterval, settings.VersionRetention = 10_000, 2, 2
+	})
+	newest := f.trainUntilExpired(0, 1)
+	exportAfterExpiries := func(expiryCount int) error {
+		directory := t.TempDir()
+		index, err := evidence.ExportEvidence(f.getContext(), f.members[0].Client, directory, evidence.ExportOptions{
+			Run: f.run, Version: 1, RoundCount: 1, Member: 1,
+			GetNewestVersion: func(context.Context) (uint32, error) {
+				version := newest
+				if expiryCount--; expiryCount >= 0 {
+					newest = f.trainUntilExpired(newest, newest)
+				}
+				return version, nil
+			},
+		})
+		if protocol.GetCode(err) == protocol.CodeGone {
+			return err
+		}
+		require.NoError(t, err)
+		_, err = evidence.VerifyEvidence(t.Context(), directory, index, f.cluster.Operator.Credentials.Keys)
+		require.NoError(t, err)
+		return nil
+	}
+	require.NoError(t, exportAfterExpiries(3))
+	knownbug.ExpectFailure(t, "`evidence` ends with `gone` if every request outlasts the retention", exportAfterExpiries(100))
 }

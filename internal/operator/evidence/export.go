@@ -19,7 +19,11 @@ import (
 	"sparsemerge/internal/platform/durable"
 )
 
-const downloadConcurrency = 16
+const (
+	downloadConcurrency = 16
+	// attemptLimit ends an export whose every request outlasts the retention.
+	attemptLimit = 10
+)
 
 // ExportOptions select what Export downloads.
 type ExportOptions struct {
@@ -58,7 +62,7 @@ func ExportEvidence(ctx context.Context, cluster *client.Client, directory strin
 		}
 	}
 	index, err = e.exportExpiringParts(ctx)
-	for attemptCount := 1; protocol.GetCode(err) == protocol.CodeGone && e.advanceVersion(ctx, attemptCount > 1); attemptCount++ {
+	for attemptCount := 1; protocol.GetCode(err) == protocol.CodeGone && attemptCount < attemptLimit && e.advanceVersion(ctx, attemptCount > 1); attemptCount++ {
 		index, err = e.exportExpiringParts(ctx)
 	}
 	if err != nil {
@@ -113,13 +117,15 @@ func (e *exporter) advanceVersion(ctx context.Context, needsCheckpointOnly bool)
 		return false
 	}
 	version, err := e.GetNewestVersion(ctx)
-	if err == nil && needsCheckpointOnly {
-		var plan protocol.DownloadPlan
-		plan, err = e.client.GetPlan(ctx, e.Run, version, nil)
-		version, e.RoundCount = plan.BaseVersion, 0
-	}
 	if err != nil || version <= e.Version { // The caller reports the expiry.
 		return false
+	}
+	if needsCheckpointOnly {
+		e.RoundCount = 0
+		// The next attempt repeats a request that fails, and handles its error.
+		if plan, err := e.client.GetPlan(ctx, e.Run, version, nil); err == nil && plan.BaseVersion > e.Version {
+			version = plan.BaseVersion
+		}
 	}
 	e.Version = version
 	return true
