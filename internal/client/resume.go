@@ -14,8 +14,12 @@ import (
 	"sparsemerge/internal/platform/wait"
 )
 
-// minimumResumableSize is the smallest request body that resumes after a network failure.
-const minimumResumableSize = 64 << 10
+const (
+	// minimumResumableSize is the smallest request body that resumes after a network failure.
+	minimumResumableSize = 64 << 10
+	// cancellationTimeout bounds the delay that cancelUpload adds to an interrupted command.
+	cancellationTimeout = time.Second
+)
 
 // uploadProgress is what the heartbeats of one server have confirmed of an upload.
 type uploadProgress struct {
@@ -43,8 +47,13 @@ func (p *uploadProgress) getProgress() (offset int64, confirmationTime time.Time
 
 // uploadContent is readResponse for a large body. After a network failure it continues at the confirmed offset, because another
 // server would need every byte again. It returns the failure once the server is unreachable although another one answers.
-func (c *Client) uploadContent(ctx context.Context, address string, stallTimeout time.Duration, message request) ([]byte, error) {
+func (c *Client) uploadContent(ctx context.Context, address string, stallTimeout time.Duration, message request) (_ []byte, err error) {
 	message.upload = &uploadProgress{id: rand.Text()}
+	defer func() {
+		if err != nil && ctx.Err() != nil && message.isStagedBlob {
+			c.cancelUpload(ctx, address, message)
+		}
+	}()
 	for isLinkWorking := false; ; isLinkWorking = c.probeOtherServer(ctx, address) {
 		startTime := time.Now()
 		content, err := c.readResponse(ctx, address, stallTimeout, message)
@@ -62,6 +71,14 @@ func (c *Client) uploadContent(ctx context.Context, address string, stallTimeout
 			return nil, err
 		}
 	}
+}
+
+// cancelUpload lets the server delete its partial file at once. If the request fails, protocol.GetResumeTimeout applies.
+func (c *Client) cancelUpload(ctx context.Context, address string, message request) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancellationTimeout)
+	defer cancel()
+	message.uploadOffset, message.contentSize = protocol.CanceledUploadOffset, protocol.CanceledUploadOffset // The body is empty.
+	_, _ = c.readResponse(ctx, address, cancellationTimeout, message)
 }
 
 // probeOtherServer reports whether a random coordinator other than address answers within the first stall timeout.

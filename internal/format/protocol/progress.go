@@ -21,6 +21,9 @@ const (
 	HeaderUploadHold   = "Sparsemerge-Upload-Hold"
 )
 
+// CanceledUploadOffset is the value of HeaderUploadOffset with which a client ends its interrupted upload.
+const CanceledUploadOffset = -1
+
 // GetResumeTimeout returns how long an interrupted upload stays resumable. It grows with uploadDuration, which a restart would lose.
 // The operator's files get the maximum, because they can be gigabytes, and no round waits for them.
 func GetResumeTimeout(uploadDuration time.Duration, isOperator bool) time.Duration {

@@ -60,6 +60,9 @@ func (s *supervisor) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	if isStart {
 		s.startUpload(s.setPriority(s.lifetime, peer), key, peer.Role == identity.RoleOperator, current, request)
 	} else if found, _ := s.uploads.Load(key); err != nil || found == nil || !found.(*exchange).resumeUpload(current, request) {
+		if found != nil && offset == protocol.CanceledUploadOffset {
+			found.(*exchange).upload.cancel()
+		}
 		writer.Header().Set("Content-Type", "application/json")
 		writer.WriteHeader(protocol.CodeIncomplete.GetHTTPStatus())
 		_ = json.NewEncoder(writer).Encode(protocol.NewRefusal(protocol.CodeIncomplete, // The client has gone or will retry.
