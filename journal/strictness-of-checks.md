@@ -44,6 +44,6 @@ Under faults, a round counts against an agent only if its delta was punctual or 
 | --- | --- |
 | `TestConcurrentSubmitsReachEveryReplicaOnce` | [The system's](bug-repeated-submits-starve-replicas.md). Then two of the test's: it compared with a replica that had not caught up, and a replica deletes an offered blob after 10 s without its entry. It now pins the blobs after 5 s. |
 | `TestUnresolvedOutboxIsNotReplacedInALaterRound` | CPU time alone: 2M parameters in an instrumented binary take about 40 s of it. Four copies on one core passed 12 of 12 times. Three instrumented ones passed 4 of 6; the others timed out just as the awaited event came. `make test` does not instrument these processes. Unchanged. |
-| The agent's crash test | Its 22 agents must reach `minimum_updates` within a deadline of 2 s. With four copies on one core, most rounds close empty, and all copies time out. One copy passes there beside three other tests. Unchanged. |
+| The agent's crash test | Its 22 agents must reach `minimum_updates` within a deadline of 2 s. With four copies on one core, most rounds close empty, and all copies time out. One copy needs 17 s of CPU time, and two pass on one core. With four, the 88 agents, 16 servers and the proxies saturate it even in empty rounds, and the agents fall 13 versions behind. They also reconnect after their stall timeouts, but a binary with a minute added to those fails alike. Unchanged. |
 | The inclusion tests | Not reproduced: 14 of 14 passed, up to eight at once on one core. |
 | `TestEvidenceMovesToALaterVersionIfItsOwnExpires` | The test's: it blocked a request while it trained, the client asked another coordinator, and it trained again, without end. Each delta now expires once. |

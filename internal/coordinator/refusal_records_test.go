@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptrace"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"sparsemerge/internal/operator/localcluster"
 	"sparsemerge/internal/operator/localcluster/clustertest"
 	"sparsemerge/internal/platform/identity"
+	"sparsemerge/internal/testbed/knownbug"
 )
 
 func TestStaleReceiptOutlivesKeyRotation(t *testing.T) {
@@ -149,4 +151,22 @@ func TestUpdatesThatAreRefusedBeforeTheirAdmissionHaveARecord(t *testing.T) {
 	for code, expected := range expectedCounts {
 		require.Equal(t, expected, status.Refusals[code], code)
 	}
+}
+
+func TestRevocationEndsTheGrowthOfTheAuditLog(t *testing.T) {
+	t.Parallel()
+	const roundLimit, uploadCount = 8, 10
+	f := startRun(t, 2, func(*protocol.RunSettings) {})
+	revoked := f.members[1]
+	update := f.signUpdate(revoked.key, f.createHeader(revoked, 1), 10, 1)
+	require.NoError(t, f.cluster.Operator.Client.ChangeMember(f.getContext(), protocol.MemberChange{Name: "firm 1", Action: protocol.ActionRevoke}))
+	for range uploadCount {
+		_, _, err := revoked.SubmitUpdate(f.getContext(), f.run, update)
+		require.Equal(t, protocol.CodeRevoked, protocol.GetCode(err))
+	}
+	var err error
+	if recordCount := len(f.listAudit(protocol.EventRefused)); recordCount > roundLimit {
+		err = fmt.Errorf("%d uploads added %d records, expected at most %d", uploadCount, recordCount, roundLimit)
+	}
+	knownbug.ExpectFailure(t, "A revoked member that keeps uploading adds an audit record each second", err)
 }
