@@ -177,6 +177,17 @@ def test_new_pattern_reads_the_data_of_another_run_behind_a_link_that_this_run_o
     assert scan_texts("Litigation") == PUBLIC
 
 
+def test_new_pattern_reads_the_data_of_another_run_whose_working_directory_is_deleted():
+    write_files("data/Litigation/a.txt", "pilot/a.txt", "member/member.toml")
+    for path in ("data/copy.txt", "pilot/Litigation/b.txt"):
+        write_text(path, SECRET)
+    Path("job").mkdir()
+    with contextlib.chdir("job"):
+        scan_texts(data="../pilot", directory="../member", experiment="trial", scan_only=True)
+    Path("job").rmdir()
+    assert scan_texts("Litigation") == PUBLIC
+
+
 def test_mistyped_data_keeps_the_roots_of_the_run():
     Path("member/member.toml").touch()
     store_exclusions(create_arguments(), is_training=True)

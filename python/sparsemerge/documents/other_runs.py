@@ -1,6 +1,7 @@
 """Tells each of a member's runs the --data of the others, whose excluded files can have copies in its own."""
 
 import contextlib
+import itertools
 import json
 import logging
 import os
@@ -27,7 +28,7 @@ def store_roots(run_directory: Path, roots: Roots, is_training: bool) -> None:
     path = run_directory / FILE_NAME
     stored_roots, was_training = _read_file(path) if path.exists() else ([], False)
     if is_training or not was_training:
-        locations = [str(root.absolute()) for root in list_roots(roots)]  # Unresolved, because a link can be repointed.
+        locations = list(map(_format_root, list_roots(roots)))
         if stored_roots and locations != list(map(str, stored_roots)):
             call_in_access_thread(lambda: [Walker(root, [], None) for root in list_roots(roots)])
         content = {"format_version": FORMAT_VERSION, "roots": locations, "is_training": is_training}
@@ -56,6 +57,12 @@ def _is_walked(path: str, root: str) -> bool:
         with contextlib.suppress(OSError):
             return not step.readlink()
     return True
+
+
+def _format_root(root: Path) -> str:
+    """Resolves no link, which can be repointed, but the leading .., because the working directory can be deleted."""
+    prefix = Path(*itertools.takewhile(lambda name: name == "..", root.parts))
+    return str(root if root.is_absolute() else _normalize_root(prefix) / root.relative_to(prefix))
 
 
 def _normalize_root(root: Path) -> str:
