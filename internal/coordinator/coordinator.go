@@ -169,6 +169,7 @@ func (c *coordinator) listTasks() []task {
 		{name: "record selection", isLeaderOnly: true, step: c.results.recordSelections, followsProgress: true, events: c.machine.evaluations},
 		{name: "upgrade state", isLeaderOnly: true, step: c.log.upgradeOrResign, followsProgress: true},
 		{name: "revoke retired replicas", isLeaderOnly: true, step: c.revokeRetiredReplicas, followsProgress: true},
+		{name: "store revocations", step: func(context.Context) error { c.Credentials.RetryRevocationWrites(); return nil }},
 		{name: "archive audit log", isLeaderOnly: true, step: c.log.archiveAudit},
 		{name: "archive manifests", isLeaderOnly: true, step: c.versions.archiveManifests},
 	}

@@ -47,8 +47,8 @@ type Credentials struct {
 
 	signedMutex       sync.Mutex
 	signedRevocations SignedRevocations
-	// signedFileMutex orders the writes of SignedRevocationFile, for which no other request waits.
-	signedFileMutex sync.Mutex
+	// revocationFile and signedFile order the writes of RevocationFile and SignedRevocationFile, for which no other request waits.
+	revocationFile, signedFile retriedFile
 
 	mutex       sync.Mutex
 	identityPEM []byte

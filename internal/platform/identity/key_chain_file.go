@@ -80,5 +80,9 @@ func StoreKeyChain(directory string, chain protocol.KeyChain) error {
 		}
 		content = append(content, encodePEM(keyEpochsBlock, encoded)...)
 	}
-	return durable.WriteFile(filepath.Join(directory, ClusterKeyFile), content)
+	path := filepath.Join(directory, ClusterKeyFile)
+	if stored, err := os.ReadFile(path); err == nil && bytes.Equal(stored, content) { // The disk may be full or read-only.
+		return nil
+	}
+	return durable.WriteFile(path, content)
 }

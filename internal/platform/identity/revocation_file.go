@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"sync"
 
 	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/platform/durable"
@@ -45,8 +46,38 @@ func (c *Credentials) CommitRevocations(revocations protocol.Revocations) {
 	}
 	c.AddRevocations(union)
 	c.committedRevocations.Store(&union)
-	if err := StoreRevocations(filepath.Dir(c.identityPath), union); err != nil {
-		slog.Error("the revocations are not stored beside the credentials; copy "+RevocationFile+" from the cluster directory", "error", err)
+	if err := c.revocationFile.writeFile(func() error { return StoreRevocations(filepath.Dir(c.identityPath), union) }); err != nil {
+		slog.Error("the revocations are not stored beside the credentials; repair the disk, or copy "+RevocationFile+" from the cluster directory", "error", err)
+	}
+}
+
+// RetryRevocationWrites repeats the failed writes of RevocationFile and SignedRevocationFile. A further failure is not logged again.
+func (c *Credentials) RetryRevocationWrites() {
+	c.revocationFile.retryWrite()
+	c.signedFile.retryWrite()
+}
+
+// retriedFile serializes the writes of one file, and keeps the last one while it fails.
+type retriedFile struct {
+	mutex       sync.Mutex
+	failedWrite func() error
+}
+
+func (f *retriedFile) writeFile(write func() error) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	err := write()
+	if f.failedWrite = nil; err != nil {
+		f.failedWrite = write
+	}
+	return err
+}
+
+func (f *retriedFile) retryWrite() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.failedWrite != nil && f.failedWrite() == nil {
+		f.failedWrite = nil
 	}
 }
 

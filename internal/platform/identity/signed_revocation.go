@@ -73,16 +73,18 @@ func (c *Credentials) AddSignedRevocations(added SignedRevocations) error {
 	if isChanged, err := c.mergeSignedRevocations(added); !isChanged || c.Role != RoleCoordinator {
 		return err
 	}
-	c.signedFileMutex.Lock()
-	defer c.signedFileMutex.Unlock()
-	content, err := json.Marshal(storedSignedRevocations{FormatVersion: signedRevocationFormatVersion, Revocations: c.getSignedRevocations()})
-	if err == nil {
-		err = writeFiles(filepath.Dir(c.identityPath), map[string][]byte{SignedRevocationFile: content})
-	}
-	if err != nil { // The peers and `cluster wait` supply them again.
+	if err := c.signedFile.writeFile(c.storeSignedRevocations); err != nil {
 		slog.Error("the signed revocations are not stored beside the credentials", "error", err)
 	}
 	return nil
+}
+
+func (c *Credentials) storeSignedRevocations() error {
+	content, err := json.Marshal(storedSignedRevocations{FormatVersion: signedRevocationFormatVersion, Revocations: c.getSignedRevocations()})
+	if err != nil {
+		return err
+	}
+	return writeFiles(filepath.Dir(c.identityPath), map[string][]byte{SignedRevocationFile: content})
 }
 
 func (c *Credentials) mergeSignedRevocations(added SignedRevocations) (isChanged bool, err error) {
