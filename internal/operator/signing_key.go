@@ -87,7 +87,7 @@ func (o *Operator) storeKeyEpochs(ctx context.Context, number uint64) error {
 }
 
 // rotateKeyIfDue replaces a signing key that a revoked coordinator has, or that an epoch of the cluster directory has replaced.
-// Without the authority's key it only warns.
+// Without the authority's key, or if the cluster has lost its state, it only warns.
 func (o *Operator) rotateKeyIfDue(ctx context.Context) error {
 	state, err := o.Client.GetSigningKeyState(ctx)
 	if errors.Is(err, client.ErrUnknownRoute) { // Releases up to 0.5.0 have no epochs.
@@ -96,8 +96,21 @@ func (o *Operator) rotateKeyIfDue(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !state.IsRotationDue && state.Epoch >= o.Client.GetKeyChain().GetNewestEpoch().Number {
+	isOutdated := state.Epoch < o.Client.GetKeyChain().GetNewestEpoch().Number
+	if !state.IsRotationDue && !isOutdated {
 		return o.storeKeyEpochs(ctx, state.Epoch)
+	}
+	if isOutdated {
+		status, err := o.Client.GetRunState(ctx, "")
+		if err != nil {
+			return err
+		}
+		// An epoch of an empty cluster would retire the key of the data that may still return.
+		if len(status.Members) == 0 && len(state.LastManifests) == 0 {
+			slog.Warn("the cluster is empty, but its directory has been used; start the coordinators with their data directories, " +
+				"run `sparsemerge cluster restore`, or start again with `sparsemerge cluster rotate-key`")
+			return nil
+		}
 	}
 	epoch, err := o.RotateSigningKey(ctx)
 	if errors.Is(err, fs.ErrNotExist) {

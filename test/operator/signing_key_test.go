@@ -279,3 +279,41 @@ func TestRestoredClusterSignsWithAKeyThatSupersedesLostEpochs(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitOnCoordinatorsWithoutTheirDisksLeavesTheClusterUsable(t *testing.T) {
+	t.Parallel()
+	for name, isRotated := range map[string]bool{"wait keeps the key": false, "wait repairs a rotation": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, firms := startTraining(t, 0)
+			restartCoordinators := func(oldSuffix, newSuffix string) (warnings string) {
+				for _, node := range c.cluster.Coordinators {
+					node.KillProcess()
+					require.NoError(t, os.RemoveAll(node.RuntimeDirectory))
+					require.NoError(t, os.RemoveAll(node.DataDirectory+newSuffix))
+					require.NoError(t, os.Rename(node.DataDirectory+oldSuffix, node.DataDirectory+newSuffix))
+				}
+				for _, node := range c.cluster.Coordinators {
+					require.NoError(t, node.StartProcess())
+				}
+				_, warnings = c.expectExit(0, "cluster", "wait", "--timeout", "1m")
+				return warnings
+			}
+			c.rotateSigningKey()
+			c.trainRound(firms...)
+			expectedKeys := c.readFile(auditorKeyPath)
+			warnings := restartCoordinators("", ".unmounted")
+			require.Equal(t, expectedKeys, c.readFile(auditorKeyPath))
+			require.Contains(t, warnings, "the cluster is empty")
+			if isRotated {
+				c.rotateSigningKey()
+			}
+
+			restartCoordinators(".unmounted", "")
+			c.trainRound(firms...)
+			c.runCommand("cluster", "backup", "backup")
+			c.runCommand("evidence", "evidence")
+			c.runCommand("verify", "evidence", "--cluster-key", auditorKeyPath)
+		})
+	}
+}
