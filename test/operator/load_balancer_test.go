@@ -137,6 +137,29 @@ func TestLoadBalancerStartsAlthoughACoordinatorHasNoDNSRecord(t *testing.T) {
 	})
 }
 
+// A coordinator that fails a member's request closes the connection, so it has the fewest.
+func TestLoadBalancerDoesNotPreferTheCoordinatorThatLosesItsConnections(t *testing.T) {
+	t.Parallel()
+	c, memberAddress, listenAddress := startBalancedConsortium(t)
+	c.startHAProxy(listenAddress)
+	dialer := tls.Dialer{Config: c.cluster.Operator.Credentials.GetClientTLS()}
+	c.waitUntil(func(collector *assert.CollectT) {
+		connectionCounts := map[string]int{}
+		for range 30 {
+			connection, err := dialer.DialContext(t.Context(), "tcp", memberAddress)
+			require.NoError(collector, err)
+			defer connection.Close()
+			name := connection.(*tls.Conn).ConnectionState().PeerCertificates[0].Subject.CommonName
+			if connectionCounts[name]++; name == c.cluster.Coordinators[0].Name {
+				require.NoError(collector, connection.Close())
+			}
+		}
+		for _, node := range c.cluster.Coordinators {
+			require.InDelta(collector, 10, connectionCounts[node.Name], 3, "%v", connectionCounts)
+		}
+	})
+}
+
 func TestCoordinatorWithoutAQuorumFailsItsHealthCheckAndClosesMembersConnections(t *testing.T) {
 	t.Parallel()
 	c, _, listenAddress := startBalancedConsortium(t)
