@@ -126,6 +126,15 @@ def test_experiment_on_a_part_of_the_data_evaluates_nothing_that_production_trai
     assert not scan_run("member/experiments/trial")[1] & training
 
 
+def test_texts_have_a_set_although_records_of_another_objective_quote_them_all():
+    replace_contracts(TEXTS)
+    records = [{"prompt": f"{question}: {text}", "completion": " no"} for text in TEXTS for question in ("Fee", "Tax")]
+    Path("data/questions.jsonl").write_text("\n".join(map(json.dumps, records)))
+    with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
+        corpus.scan_files(Path("data"))
+        assert len(corpus.list_passages(is_held_out=True)) >= 2
+
+
 def test_set_is_bounded(monkeypatch):
     monkeypatch.setattr(evaluation_set, "PASSAGE_COUNT", 3)
     replace_contracts(FORM_TEXTS[::30] + TEXTS)

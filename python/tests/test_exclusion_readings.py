@@ -188,6 +188,20 @@ def test_new_pattern_reads_the_data_of_another_run_whose_working_directory_is_de
     assert scan_texts("Litigation") == PUBLIC
 
 
+@pytest.mark.parametrize(
+    "checks_copy",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no roots"))],
+)
+def test_run_of_an_earlier_release_has_its_excluded_files_read_or_is_named(checks_copy, caplog):
+    write_files("data/Litigation/a.txt", "pilot/a.txt", "member/member.toml")
+    for path in ("data/copy.txt", "pilot/Litigation/b.txt"):
+        write_text(path, SECRET)
+    scan_texts(data="pilot", experiment="trial", scan_only=True)
+    Path("member/experiments/trial/data-roots.json").unlink()
+    texts = scan_texts("Litigation")
+    assert texts == PUBLIC if checks_copy else caplog.text.count("experiments/trial is unknown") == 1
+
+
 def test_mistyped_data_keeps_the_roots_of_the_run():
     Path("member/member.toml").touch()
     store_exclusions(create_arguments(), is_training=True)

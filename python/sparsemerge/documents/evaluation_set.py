@@ -47,7 +47,9 @@ def split_new_contracts(database: CorpusDatabase, key: bytes, stored_rows: list[
         _hold_out_known_contracts(database, objective)
         query = f"SELECT count(DISTINCT group_key) FROM contracts WHERE {HAS_OBJECTIVE} AND is_held_out = {EVALUATION}"
         if (present_count := database.query_number(query, objective)) < MINIMUM_CONTRACT_COUNT:
-            _add_contracts(database, objective, _list_candidates(database, objective, is_empty=not present_count))
+            candidates = _list_candidates(database, objective, is_empty=not present_count)
+            if not (_add_contracts(database, objective, candidates) or present_count):
+                _add_contracts(database, objective, candidates, compares_other_objectives=False)
         else:
             _add_contracts(database, objective, _list_successors(database, objective))
         if is_extended:  # All contracts are compared with the new set. One that this run has trained on is not used.
@@ -177,12 +179,15 @@ def _list_candidates(database: CorpusDatabase, objective: str, is_empty: bool) -
     return list(_limit_groups(database, objective, rows))
 
 
-def _add_contracts(database: CorpusDatabase, objective: str, group_keys: list[int]) -> None:
-    """Adds those of the groups that overlap nothing that was trained on."""
+def _add_contracts(
+    database: CorpusDatabase, objective: str, group_keys: list[int], compares_other_objectives: bool = True
+) -> bool:
+    """Adds those of the groups that overlap nothing that was trained on. Returns whether there are any."""
     source, overlaps = f"FROM contracts JOIN fingerprints ON contract = id WHERE {IN_GROUP}", set[int]()
     groups, query = [(objective, group_key) for group_key in group_keys], f"SELECT digest, group_key, content {source}"
     former = (row[0] for row in database.execute("SELECT content FROM former_contracts WHERE content IS NOT NULL"))
-    present = (fingerprints for _, fingerprints in database.iterate_fingerprints(f"is_held_out = {TRAINING}"))
+    condition = f"is_held_out = {TRAINING} AND (? OR {HAS_OBJECTIVE})"
+    present = (item for _, item in database.iterate_fingerprints(condition, compares_other_objectives, objective))
     trained = itertools.chain(present, map(decode_fingerprints, former))
     if groups and (first := list(itertools.islice(trained, 1))):
         index = OverlapIndex(_group_rows(row for group in groups for row in database.execute(query, group)))
@@ -192,6 +197,7 @@ def _add_contracts(database: CorpusDatabase, objective: str, group_keys: list[in
     query = f"INSERT OR IGNORE INTO evaluation_contracts SELECT digest, objective, group_key, content {source}"
     database.executemany(query, groups)
     database.executemany(f"UPDATE contracts SET is_held_out = {EVALUATION} WHERE {IN_GROUP}", groups)
+    return bool(groups)
 
 
 def _has_common_templates(database: CorpusDatabase, objective: str) -> bool:

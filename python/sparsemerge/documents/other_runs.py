@@ -1,6 +1,7 @@
 """Tells each of a member's runs the --data of the others, whose excluded files can have copies in its own."""
 
 import contextlib
+import functools
 import itertools
 import json
 import logging
@@ -39,6 +40,9 @@ def list_other_roots(run_directory: Path, roots: Roots) -> dict[Path, list[Path]
     """Returns those of each other run, stopped or not, by their file, unless they are all inside `roots`."""
     directory = find_member_directory(run_directory)
     paths = sorted([*directory.glob(FILE_NAME), *directory.glob(f"{EXPERIMENTS_NAME}/*/{FILE_NAME}")])
+    for path in [*directory.glob("corpus.sqlite"), *directory.glob(f"{EXPERIMENTS_NAME}/*/corpus.sqlite")]:
+        if path.parent != run_directory and path.with_name(FILE_NAME) not in paths:
+            _report_unknown_roots(path.parent.absolute())
     items = [(path, _read_file(path)[0]) for path in paths if path.parent != run_directory]
     own_roots = [*_resolve_roots(roots), *map(_normalize_root, list_roots(roots))] if items else []
 
@@ -46,6 +50,13 @@ def list_other_roots(run_directory: Path, roots: Roots) -> dict[Path, list[Path]
         return all(any(_is_walked(_normalize_root(item), root) for root in own_roots) for item in other_roots)
 
     return call_in_access_thread(lambda: {path: other for path, other in items if not are_walked(other)})
+
+
+@functools.cache
+def _report_unknown_roots(run_directory: Path) -> None:
+    """Releases before 0.7.0 stored none."""
+    message = "the --data of the run in %s is unknown, so its excluded files are not read; run `sparsemerge-train "
+    logger.warning(message + "--scan-only` for that run or, if it has ended, delete its corpus.sqlite", run_directory)
 
 
 def _is_walked(path: str, root: str) -> bool:
