@@ -18,6 +18,7 @@ from sparsemerge.documents.corpus import Corpus
 from sparsemerge.documents.corpus_database import FORMAT_VERSION, VERSION_6_SCHEMA, VERSION_9_CHANGES
 from sparsemerge.documents.sample_contracts import generate_contracts
 from sparsemerge.documents.similarity import compute_sketch
+from sparsemerge.errors import SparsemergeError
 from sparsemerge.privacy.withdrawal import record_contracts
 from sparsemerge.redaction.settings import list_redaction_lines
 
@@ -133,6 +134,43 @@ def test_texts_have_a_set_although_records_of_another_objective_quote_them_all()
     with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
         corpus.scan_files(Path("data"))
         assert len(corpus.list_passages(is_held_out=True)) >= 2
+
+
+def write_prompts(context_count, question_length, count=300):
+    """Each has one of `context_count` shared texts, and a question of its own."""
+    prompts = (
+        f"{generate_text(-1 - index % context_count, 120)} {generate_text(f'question {index}', question_length)}"
+        for index in range(count)
+    )
+    lines = (json.dumps({"contract": index, "prompt": text, "completion": " no"}) for index, text in enumerate(prompts))
+    Path("data/prompts.jsonl").write_text("\n".join(lines))
+
+
+@pytest.mark.parametrize(("context_count", "question_length"), [(1, 30), (3, 30), (1, 15), (5, 2)])
+def test_prompts_that_share_an_instruction_have_a_set_and_keep_their_training_data(context_count, question_length):
+    write_prompts(context_count, question_length)
+    with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
+        for _ in range(2):
+            corpus.scan_files(Path("data"))
+            training, evaluation = (corpus.list_passages(side, "completion") for side in (False, True))
+            assert len(training) >= 270 and len(evaluation) >= 5 * (question_length > 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are drafts of five standard forms")
+def test_short_questions_about_a_few_contexts_have_a_set():
+    write_prompts(5, 1)
+    with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
+        corpus.scan_files(Path("data"))
+        assert corpus.list_passages(True, "completion")
+
+
+def test_private_training_refuses_prompts_that_count_as_drafts_of_one_contract():
+    write_prompts(1, 30)
+    with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
+        corpus.scan_files(Path("data"))
+        with pytest.raises(SparsemergeError, match=r"of 300 contracts count as drafts.*--distinct-contracts"):
+            corpus.list_privacy_units("completion", are_distinct=False)
+        assert len(corpus.list_privacy_units("completion", are_distinct=True)) > 270
 
 
 def test_set_is_bounded(monkeypatch):

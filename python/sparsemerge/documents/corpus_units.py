@@ -1,5 +1,6 @@
 """Groups the drafts in a corpus into units, which are a function of its current contracts."""
 
+import collections
 import os
 import shlex
 from collections.abc import Iterator
@@ -9,7 +10,7 @@ import numpy
 from numpy.typing import NDArray
 
 from sparsemerge.documents.corpus_database import CorpusDatabase
-from sparsemerge.documents.evaluation_set import HELD_OUT_PERIOD
+from sparsemerge.documents.evaluation_set import HELD_OUT_PERIOD, MAXIMUM_UNIT_SIZE
 from sparsemerge.documents.similarity import compute_sketch, group_sketches
 from sparsemerge.errors import SparsemergeError
 from sparsemerge.redaction.redactor import mask_substitutes
@@ -17,6 +18,12 @@ from sparsemerge.redaction.redactor import mask_substitutes
 # A checksum sums digests without these low bits, so that it cannot overflow.
 CHECKSUM_SHIFT = 28
 MAXIMUM_SKETCHED_PASSAGES = 1000
+# With more drafts of standard forms than this, private training would spend its budget on a small part of the data.
+FORM_SHARE = 0.9
+FORM_PROBLEM = (
+    "{} of {} contracts count as drafts and would be unused, because they mostly consist of the same form or "
+    "instruction. Shorten that, or remove the drafts."
+)
 # Maps an SQL condition to the reason why its files prevent private training.
 UNIT_PROBLEMS = {
     "group_key = digest AND contract_count > 1 AND has_records": (
@@ -60,14 +67,19 @@ def list_privacy_units(database: CorpusDatabase, objective: str, are_distinct: b
     each document, each value of the field "contract" and each record without it a contract of its own.
     """
     database.executescript(CREATE_DRAFTS_TABLE)
+    problems = []
     if not are_distinct:
-        rows = [(key, unit != key, flag) for key, unit, flag in _group_drafts(database, objective, True)]
+        drafts = list(_group_drafts(database, objective, True))
+        rows = [(key, unit != key, flag) for key, unit, flag in drafts]
+        sizes = collections.Counter(unit for key, unit, _ in drafts if unit != key)
+        count = database.query_number("SELECT count(DISTINCT group_key) FROM contracts WHERE objective = ?", objective)
+        if (draft_count := sum(size for size in sizes.values() if size >= MAXIMUM_UNIT_SIZE)) > FORM_SHARE * count:
+            problems.append(FORM_PROBLEM.format(draft_count, count))
         with database:
             database.executemany("INSERT INTO drafts VALUES (?, ?, ?)", rows)
     elif database.query_number("SELECT count(*) FROM contracts WHERE group_key != digest"):
         with database:
             database.execute(INSERT_EXACT_COPIES, [objective])
-    problems = []
     for condition, problem in {} if are_distinct else UNIT_PROBLEMS.items():
         query = f"""SELECT DISTINCT path FROM contracts JOIN copies ON contract = contracts.id
             JOIN files ON files.id = file LEFT JOIN drafts USING (group_key) WHERE objective = ? AND {condition}"""

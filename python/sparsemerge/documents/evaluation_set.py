@@ -5,6 +5,7 @@ those of each removed contract that was trained on, so that no later draft of it
 """
 
 import itertools
+import json
 import math
 from collections.abc import Iterable
 
@@ -32,6 +33,13 @@ SELECT_CANDIDATES = f"""SELECT group_key FROM contracts WHERE objective = ?1 GRO
             SELECT unit FROM contracts WHERE objective = ?1 AND unit % ?2 = 0
             GROUP BY unit HAVING count(DISTINCT group_key) <= {MAXIMUM_UNIT_SIZE}))
     ORDER BY group_key"""
+# One in HELD_OUT_PERIOD of the entirely new contracts of the larger units, such as prompts that share an instruction.
+SELECT_FORM_INSTANCES = f"""SELECT group_key FROM contracts WHERE objective = ?1 AND group_key % {HELD_OUT_PERIOD} = 0
+    GROUP BY group_key HAVING count(is_held_out) = 0 AND NOT max(digest IN (SELECT digest FROM former_contracts))
+        AND max(unit) IN (SELECT unit FROM contracts WHERE objective = ?1
+            GROUP BY unit HAVING count(DISTINCT group_key) > {MAXIMUM_UNIT_SIZE})
+    ORDER BY group_key"""
+IS_TRAINED = f"is_held_out = {TRAINING}"
 IS_PRESENT = "EXISTS (SELECT 1 FROM contracts WHERE digest = evaluation_contracts.digest)"
 # The + avoids the index, in whose order SQLite would read the rows of nearly all contracts at random.
 HAS_OBJECTIVE = "+objective = ?"
@@ -47,9 +55,7 @@ def split_new_contracts(database: CorpusDatabase, key: bytes, stored_rows: list[
         _hold_out_known_contracts(database, objective)
         query = f"SELECT count(DISTINCT group_key) FROM contracts WHERE {HAS_OBJECTIVE} AND is_held_out = {EVALUATION}"
         if (present_count := database.query_number(query, objective)) < MINIMUM_CONTRACT_COUNT:
-            candidates = _list_candidates(database, objective, is_empty=not present_count)
-            if not (_add_contracts(database, objective, candidates) or present_count):
-                _add_contracts(database, objective, candidates, compares_other_objectives=False)
+            _refill_set(database, objective, is_empty=not present_count)
         else:
             _add_contracts(database, objective, _list_successors(database, objective))
         if is_extended:  # All contracts are compared with the new set. One that this run has trained on is not used.
@@ -179,15 +185,27 @@ def _list_candidates(database: CorpusDatabase, objective: str, is_empty: bool) -
     return list(_limit_groups(database, objective, rows))
 
 
+def _refill_set(database: CorpusDatabase, objective: str, is_empty: bool) -> None:
+    """Without a set the member cannot vote, so an empty one has two further sources."""
+    candidates = _list_candidates(database, objective, is_empty)
+    if _add_contracts(database, objective, candidates) or not is_empty:
+        return
+    # Records of another objective can quote every contract.
+    if not _add_contracts(database, objective, candidates, f"{IS_TRAINED} AND {HAS_OBJECTIVE}", objective):
+        rows = database.execute(SELECT_FORM_INSTANCES, [objective]).fetchall()
+        group_keys = list(_limit_groups(database, objective, rows))
+        condition = f"{HAS_OBJECTIVE} AND group_key NOT IN (SELECT value FROM json_each(?))"
+        _add_contracts(database, objective, group_keys, condition, objective, json.dumps(group_keys))
+
+
 def _add_contracts(
-    database: CorpusDatabase, objective: str, group_keys: list[int], compares_other_objectives: bool = True
+    database: CorpusDatabase, objective: str, group_keys: list[int], condition: str = IS_TRAINED, *parameters: object
 ) -> bool:
-    """Adds those of the groups that overlap nothing that was trained on. Returns whether there are any."""
+    """Adds the groups that overlap no former contract, nor one with SQL `condition`. Returns whether there are any."""
     source, overlaps = f"FROM contracts JOIN fingerprints ON contract = id WHERE {IN_GROUP}", set[int]()
     groups, query = [(objective, group_key) for group_key in group_keys], f"SELECT digest, group_key, content {source}"
     former = (row[0] for row in database.execute("SELECT content FROM former_contracts WHERE content IS NOT NULL"))
-    condition = f"is_held_out = {TRAINING} AND (? OR {HAS_OBJECTIVE})"
-    present = (item for _, item in database.iterate_fingerprints(condition, compares_other_objectives, objective))
+    present = (item for _, item in database.iterate_fingerprints(condition, *parameters))
     trained = itertools.chain(present, map(decode_fingerprints, former))
     if groups and (first := list(itertools.islice(trained, 1))):
         index = OverlapIndex(_group_rows(row for group in groups for row in database.execute(query, group)))
