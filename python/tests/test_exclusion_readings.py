@@ -30,7 +30,7 @@ from test_exclusions import EXCLUSIONS_PATH, PUBLIC, enter_directory, scan_texts
 from sparsemerge.agent.send_barrier import SendBarrier
 from sparsemerge.commands import train
 from sparsemerge.commands.corpus_monitor import monitor_corpus
-from sparsemerge.commands.scan import open_corpus, store_exclusions
+from sparsemerge.commands.scan import open_corpus, run_scan, store_exclusions
 from sparsemerge.documents import storage
 from sparsemerge.documents.corpus import Corpus
 from sparsemerge.documents.fingerprints import compute_fingerprints
@@ -515,3 +515,46 @@ def test_no_order_of_two_trainers_and_read_errors_keeps_an_excluded_text(seed, f
                 check_until_current(monitor)
                 words = " ".join(list_texts(monitor._corpus) - PUBLIC).split()
                 assert sorted(words) == sorted(" ".join(texts[item] for item in remaining_indices).split()), history
+
+
+@pytest.mark.parametrize("has_forms", [False, True])
+def test_experiment_in_whose_data_a_pattern_does_not_match_decides_no_common_text_for_production(has_forms):
+    """The forms are in production's data, or else in the experiment's, while production has one draft."""
+    write_files("pilot/a.txt", "member/member.toml")
+    form = generate_text("form", 400)
+    for index in range(40):
+        write_text(f"{'data' if has_forms else 'pilot'}/{index}.txt", f"{generate_text(index, 60)} {form}")
+    for name in ("lease", "draft"):
+        write_text(f"data/{name}.txt", f"{generate_text(name, 60)} {form}")
+    scan_texts()
+    for _ in range(2):
+        assert len(scan_texts("lease.txt", data="pilot", experiment="trial")) == 1 + 40 * (not has_forms)
+    assert len(scan_texts() - PUBLIC) == 41 * has_forms
+
+
+@pytest.mark.parametrize("has_groups", [False, True])
+@pytest.mark.parametrize(
+    "name",
+    ["a.txt", pytest.param("a.jsonl", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a record"))],
+)
+def test_questions_do_not_make_a_passage_of_an_excluded_document_common(name, has_groups, capsys):
+    text = f"{generate_text('start', 1000)} {(passage := generate_text('passage', 400))} {generate_text('end', 1000)}"
+    write_text(f"data/Acme/{name}", text if name == "a.txt" else json.dumps({"text": text}))
+    records = [{"prompt": f"{passage} {generate_text(index, 40)}", "completion": " no"} for index in range(25)]
+    write_records(
+        "data/b.jsonl", [item | {"contract": index} if has_groups else item for index, item in enumerate(records)]
+    )
+    run_scan(create_arguments(exclude=["Acme"], print_text=True))
+    assert passage not in capsys.readouterr().out
+    with open_corpus(create_arguments(exclude=["Acme"])) as corpus:
+        assert not corpus.count_contracts("completion")
+
+
+def test_instruction_of_an_excluded_record_is_common():
+    instruction = generate_text("instruction", 200)
+    records = [{"prompt": f"{instruction} {generate_text(index, 60)}", "completion": " no"} for index in range(40)]
+    write_text("data/Acme/b.txt", SECRET)
+    write_records("data/Acme/a.jsonl", records[:1])
+    write_records("data/b.jsonl", records)
+    with open_corpus(create_arguments(exclude=["Acme"])) as corpus:
+        assert corpus.count_contracts("completion") == 39

@@ -245,11 +245,12 @@ def iterate_candidates(
         if not (group := item.contract.group):
             return matcher.describe_overlap(item.fingerprints)
         if group_details is None:
-            groups.add_record(compute_group_key(group), item.fingerprints, is_used=not item.quarantine_problem)
+            groups.add_record(key := compute_group_key(group), item.fingerprints, is_used=not item.quarantine_problem)
+            text_group_keys.update([key] if item.contract.objective == "text" else [])
             return None
         return group_details.get(compute_group_key(group)) or matcher.describe_overlap(item.fingerprints)
 
-    def iterate_distinct_contracts(items: Iterable[Path | Problem]) -> Iterator[Fingerprints]:
+    def iterate_distinct_contracts(items: Iterable[Path | Problem]) -> Iterator[tuple[Fingerprints, bool]]:
         digests = set[int]()
         for _, item in read_candidates(
             items, lambda path, item: item.is_file_quarantined and (not select_path(path) or is_final(path, item))
@@ -258,14 +259,15 @@ def iterate_candidates(
                 continue
             if item.fingerprints[0] not in digests:
                 digests.add(int(item.fingerprints[0]))
-                yield item.fingerprints
-        yield from (item for item in groups.iterate_groups(is_used=True) if not matcher.describe_overlap(item))
+                yield item.fingerprints, item.contract.objective == "text"
+        used_groups = itertools.filterfalse(matcher.describe_overlap, groups.iterate_groups(is_used=True))
+        yield from ((group, int(group[0]) in text_group_keys) for group in used_groups)
 
     def list_record_files() -> Iterator[Path]:
         paths = (item for item in selection.list_files() if isinstance(item, Path))
         return (path for path in paths if has_records(path) or is_container(path))
 
-    matcher = selection.create_matcher()
+    matcher, text_group_keys = selection.create_matcher(), set[int]()
     group_details: dict[int, str | None] | None = None  # Until the first pass has collected the groups.
     with contextlib.closing(RecordGroups()) as groups:
         if selection.has_new_texts:

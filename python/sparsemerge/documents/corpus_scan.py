@@ -17,7 +17,13 @@ from sparsemerge.documents.corpus_database import CorpusDatabase
 from sparsemerge.documents.corpus_units import CHECKSUM_SHIFT, assign_units, get_compared_text
 from sparsemerge.documents.evaluation_store import share_evaluation_set
 from sparsemerge.documents.extraction import Problem
-from sparsemerge.documents.fingerprints import compute_group_key, compute_key, compute_key_digest, join_fingerprints
+from sparsemerge.documents.fingerprints import (
+    Fingerprints,
+    compute_group_key,
+    compute_key,
+    compute_key_digest,
+    join_fingerprints,
+)
 from sparsemerge.documents.parallel_reading import Progress
 from sparsemerge.documents.readings import READER_VERSION
 from sparsemerge.documents.selection import Candidate, Selection
@@ -337,13 +343,22 @@ class CorpusScan:
         Returns whether it has removed a contract.
         """
         database, matcher = self._database, self._selection.create_matcher()
-        is_applied = database.replace_setting("excluded_texts", matcher.revision) == matcher.revision
+        is_applied = (old_revision := database.replace_setting("excluded_texts", matcher.revision)) == matcher.revision
         is_changed = self._withhold_contracts(matcher, "is_held_out IS NULL" if is_applied else "TRUE")
-        contracts = itertools.chain(database.iterate_fingerprints("group_key = digest"), database.iterate_groups())
-        self._new_texts = self._selection.compare_new_texts(fingerprints for _, fingerprints in contracts)
-        is_changed |= self._withhold_contracts(self._new_texts, "TRUE")
-        database.replace_setting("excluded_texts", self._selection.create_matcher().revision)
+        matcher = self._selection.compare_new_texts(self._iterate_contracts())
+        is_changed |= self._withhold_contracts(matcher, "TRUE")
+        database.replace_setting("excluded_texts", revision := self._selection.create_matcher().revision)
+        self._new_texts = matcher if revision != old_revision else TextMatcher(())
         return is_changed
+
+    def _iterate_contracts(self) -> Iterator[tuple[Fingerprints, bool]]:
+        """Yields the argument of Selection.compare_new_texts."""
+        database = self._database
+        for is_text in (True, False):
+            rows = database.iterate_fingerprints("group_key = digest AND (objective = 'text') = ?", is_text)
+            yield from ((fingerprints, is_text) for _, fingerprints in rows)
+        query = "SELECT EXISTS (SELECT 1 FROM contracts WHERE objective = 'text' AND group_key = ?)"
+        yield from ((item, bool(database.query_number(query, key))) for key, item in database.iterate_groups())
 
     def _find_overlaps(self, matcher: TextMatcher, condition: str) -> Iterator[tuple[int, str, int | None]]:
         """Yields the id of each row of `contracts` to withhold, the reason, and the key of a group withheld as a whole.

@@ -15,7 +15,15 @@ from tqdm import tqdm
 from sparsemerge.documents import exclusion_store, identities, storage
 from sparsemerge.documents.access_thread import call_in_access_thread
 from sparsemerge.documents.containers import CONTAINER_REASONS, check_member
-from sparsemerge.documents.contracts import RECORD_SUFFIXES, Contract, has_records, is_container, list_groups, read_file
+from sparsemerge.documents.contracts import (
+    EXTRACTORS,
+    RECORD_SUFFIXES,
+    Contract,
+    has_records,
+    is_container,
+    list_groups,
+    read_file,
+)
 from sparsemerge.documents.exclusion_store import EXCLUSIONS_FILE_NAME, LIFTED_PREFIX, ExcludedText
 from sparsemerge.documents.exclusions import Exclusion
 from sparsemerge.documents.extraction import Fields, Problem
@@ -38,6 +46,7 @@ from sparsemerge.documents.listing import (
 )
 from sparsemerge.documents.mount_points import is_unmounted, list_mount_points
 from sparsemerge.documents.moved_directories import MoveDetector
+from sparsemerge.documents.overlap import OverlapIndex
 from sparsemerge.documents.parallel_reading import NO_PROGRESS, Files, Progress, read_files
 from sparsemerge.documents.quarantine import check_quarantine, load_approved_keys
 from sparsemerge.documents.readings import READER_VERSION, Readings, ReadingSettings, create_settings
@@ -412,18 +421,28 @@ class Selection:
         """Has the texts that compare_new_texts has ever returned."""
         return TextMatcher(text for text in self._texts.values() if text.is_compared)
 
-    def compare_new_texts(self, contracts: Iterable[Fingerprints]) -> TextMatcher:
-        """Returns the new texts without the common text of `contracts`, which are distinct and not withheld."""
+    def compare_new_texts(self, contracts: Iterable[tuple[Fingerprints, bool]]) -> TextMatcher:
+        """Returns the new texts without the common text of `contracts`, which are distinct and not withheld.
+
+        Each has whether its objective is text. The others can be questions about one passage, so they make no text of
+        a document common. The result is not stored for a pattern that has matched only in another run's data.
+        """
         if not (matcher := TextMatcher(text for text in self._texts.values() if not text.is_compared)).groups:
             return matcher
-        records = itertools.chain(*matcher.index.remove_common_text(contracts))
+        documents = [[group[0].fingerprints] for group in matcher.groups if _is_document(group[0].location)]
+        create_index = functools.cache(lambda: OverlapIndex(documents))
+        counted = (
+            item if is_text or not documents else create_index().remove_hits(item) for item, is_text in contracts
+        )
+        records = itertools.chain(*matcher.index.remove_common_text(counted))
         pairs = list(zip(itertools.chain(*matcher.groups), records, strict=True))
         if paths := [text.location for text, record in pairs if 2 * len(record) < len(text.fingerprints)]:
             message = "most of %d excluded texts, such as %r, is also in many other contracts, which are trained on"
             logger.warning(message, len(paths), paths[0])
         texts = [dataclasses.replace(text, is_compared=True, fingerprints=record) for text, record in pairs]
         self._texts.update({(text.exclusion, int(text.fingerprints[0])): text for text in texts})
-        self._save_exclusions(texts, {})
+        roots = {walker.real_root for walker in self._walkers}
+        self._save_exclusions([text for text in texts if not roots.isdisjoint(text.exclusion.roots or roots)], {})
         return TextMatcher(texts)
 
     def _filter_member(self, member: Source) -> Problem | None:
@@ -508,6 +527,10 @@ def _compute_group_term(text: ExcludedText) -> int:
     """Is 0 unless `text` stands for a "contract" value, or is a record of one without a sample."""
     key = int(text.fingerprints[0])
     return key + text.exclusion.generation if not text.has_sample and key != text.group_key else 0
+
+
+def _is_document(location: str) -> bool:
+    return location.lower().endswith(tuple(EXTRACTORS))
 
 
 def _has_fields(name: str) -> bool:

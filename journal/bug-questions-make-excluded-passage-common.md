@@ -1,0 +1,9 @@
+# Questions about an excluded passage made it common
+
+- **Found by** an independent model that tested a member.
+- **Symptom:** 20 records with the same 400 words of an excluded contract were all trained on, and 10 were all withheld.
+- **Cause:** each has a question of its own, and so counted as a filled-in form.
+- **Fix:** completion and chat records add no weight to the fingerprints of an excluded document.
+- **Cost:** a record that quotes its standard clause is withheld, unless texts make that clause common.
+- **Open:** an excluded text of a table or an archive. Its objective is not stored, and the instruction of an excluded prompt must stay common.
+- **Test:** `test_questions_do_not_make_a_passage_of_an_excluded_document_common`, `test_instruction_of_an_excluded_record_is_common`.
