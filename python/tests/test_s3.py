@@ -1,8 +1,10 @@
 """Objects of S3 are read, excluded, reviewed and withdrawn as files are."""
 
+import contextlib
 import json
 import logging
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from s3_server import start_s3_server
@@ -20,6 +22,7 @@ from sparsemerge.commands import corpus_monitor
 from sparsemerge.commands.corpus_sweeper import CorpusSweeper
 from sparsemerge.commands.scan import run_scan
 from sparsemerge.documents import access_thread, storage
+from sparsemerge.documents.corpus import Corpus
 from sparsemerge.errors import ContractWithdrawnError, SparsemergeError
 
 __all__ = ["enter_directory"]
@@ -201,3 +204,27 @@ def test_excluded_key_that_is_no_path_stops_the_scan_until_it_is_skipped(server)
     with pytest.raises(SparsemergeError, match=r"excluded paths cannot be read.*Litigation//secret\.txt"):
         scan_texts("Litigation", data=ROOT)
     assert scan_texts("Litigation", data=ROOT, skip=["secret.txt"]) == {"Rent", "Term"}
+
+
+def test_deleted_object_is_withdrawn_although_the_data_of_another_run_had_it(server):
+    server.objects |= {"contracts/Litigation/a.txt": SECRET.encode(), "contracts/Leases/c.txt": b"Fee"}
+    Path("member/member.toml").touch()
+    scan_texts("Litigation", data=ROOT)
+    storage._listings.clear()  # The experiment is another process.
+    assert scan_texts(data=ROOT / "Leases", experiment="trial") == {"Rent", "Fee"}
+    del server.objects["contracts/Leases/c.txt"]
+    with contextlib.closing(Corpus(Path("member/experiments/trial/corpus.sqlite"))) as corpus:
+        storage.update_listings([ROOT / "Leases"])
+        assert any(corpus.iterate_file_checks())
+
+
+def test_new_pattern_does_not_wait_for_the_deleted_bucket_of_another_run(server, monkeypatch, caplog):
+    for name in ("a", "b"):
+        write_text(f"data/{name}.txt", name)
+    Path("member/member.toml").touch()
+    scan_texts(data=ROOT, experiment="trial")
+    scan_texts("a.txt")
+    monkeypatch.setattr(storage, "_list_objects", mock.Mock(side_effect=OSError("NoSuchBucket")))
+    monkeypatch.setattr(storage, "_repeat_request", lambda *_: pytest.fail("the request is repeated without a limit"))
+    assert scan_texts("b.txt") == PUBLIC
+    assert "the data of another run, is unavailable" in caplog.text

@@ -138,6 +138,7 @@ class Corpus(CorpusDatabase):
                 raise SparsemergeError(
                     f"{error}. That is another run's data; if it has ended, delete {path}"
                 ) from error
+        storage.retain_listings(list_roots(roots))
         record(selection := Selection(roots, lines, self.directory) if read_roots else selection)
         selection.check_patterns()
         with self._translate_errors(), self:

@@ -97,6 +97,13 @@ def update_listings(roots: Iterable[Path], is_forced: bool = True) -> None:
         record_access(None)
 
 
+def retain_listings(roots: Iterable[Path]) -> None:
+    """Forgets the listings of all other roots. Nothing updates them, so they would hide the deletion of an object."""
+    with _listing_mutex:
+        for root in _listings.keys() - {"", *map(str, roots)}:
+            del _listings[root]
+
+
 def update_objects(paths: Sequence[str]) -> None:
     """Updates the status of the remote ones of `paths`, with one request for each. It waits through an outage."""
     if not (paths := list(filter(is_remote, paths))):
