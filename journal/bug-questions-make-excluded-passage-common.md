@@ -5,5 +5,5 @@
 - **Cause:** each has a question of its own, and so counted as a filled-in form.
 - **Fix:** completion and chat records add no weight to the fingerprints of an excluded document.
 - **Cost:** a record that quotes its standard clause is withheld, unless texts make that clause common.
-- **Open:** an excluded text of a table or an archive. Its objective is not stored, and the instruction of an excluded prompt must stay common.
+- **Open:** an excluded text of a table or an archive. Its objective is not stored, and the instruction of an excluded prompt must stay common. A decision that 0.6.0 stored stays too: deciding again would count the drafts that were added since as forms.
 - **Test:** `test_questions_do_not_make_a_passage_of_an_excluded_document_common`, `test_instruction_of_an_excluded_record_is_common`.

@@ -518,9 +518,10 @@ def test_no_order_of_two_trainers_and_read_errors_keeps_an_excluded_text(seed, f
 
 
 @pytest.mark.parametrize("has_forms", [False, True])
-def test_experiment_in_whose_data_a_pattern_does_not_match_decides_no_common_text_for_production(has_forms):
+@pytest.mark.parametrize("has_own_match", [False, True])
+def test_experiment_decides_no_common_text_for_production(has_forms, has_own_match):
     """The forms are in production's data, or else in the experiment's, while production has one draft."""
-    write_files("pilot/a.txt", "member/member.toml")
+    write_files("pilot/a.txt", "member/member.toml", *["pilot/lease.txt"] * has_own_match)
     form = generate_text("form", 400)
     for index in range(40):
         write_text(f"{'data' if has_forms else 'pilot'}/{index}.txt", f"{generate_text(index, 60)} {form}")
@@ -547,6 +548,19 @@ def test_questions_do_not_make_a_passage_of_an_excluded_document_common(name, ha
     run_scan(create_arguments(exclude=["Acme"], print_text=True))
     assert passage not in capsys.readouterr().out
     with open_corpus(create_arguments(exclude=["Acme"])) as corpus:
+        assert not corpus.count_contracts("completion")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stored decision on common text never changes")
+def test_upgrade_withholds_the_questions_that_an_earlier_release_took_for_forms(monkeypatch):
+    write_text("data/Acme/a.txt", f"{generate_text('start', 2000)} {(passage := generate_text('passage', 400))}")
+    records = [{"prompt": f"{passage} {generate_text(index, 40)}", "completion": " no"} for index in range(25)]
+    write_records("data/b.jsonl", records)
+    with monkeypatch.context() as context:
+        context.setattr("sparsemerge.documents.selection._is_document", lambda _: False)
+        context.setattr("sparsemerge.documents.selection.READER_VERSION", 3)
+        scan_texts("Acme")
+    with open_corpus(create_arguments()) as corpus:
         assert not corpus.count_contracts("completion")
 
 

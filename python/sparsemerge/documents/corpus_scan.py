@@ -345,7 +345,8 @@ class CorpusScan:
         database, matcher = self._database, self._selection.create_matcher()
         is_applied = (old_revision := database.replace_setting("excluded_texts", matcher.revision)) == matcher.revision
         is_changed = self._withhold_contracts(matcher, "is_held_out IS NULL" if is_applied else "TRUE")
-        matcher = self._selection.compare_new_texts(self._iterate_contracts())
+        is_experiment = database.path.parent != self._selection.directory
+        matcher = self._selection.compare_new_texts(self._iterate_contracts(), is_experiment)
         is_changed |= self._withhold_contracts(matcher, "TRUE")
         database.replace_setting("excluded_texts", revision := self._selection.create_matcher().revision)
         self._new_texts = matcher if revision != old_revision else TextMatcher(())

@@ -25,7 +25,7 @@ from sparsemerge.documents.contracts import (
     read_file,
 )
 from sparsemerge.documents.exclusion_store import EXCLUSIONS_FILE_NAME, LIFTED_PREFIX, ExcludedText
-from sparsemerge.documents.exclusions import Exclusion
+from sparsemerge.documents.exclusions import Exclusion, is_inside
 from sparsemerge.documents.extraction import Fields, Problem
 from sparsemerge.documents.fingerprints import (
     Fingerprints,
@@ -421,11 +421,13 @@ class Selection:
         """Has the texts that compare_new_texts has ever returned."""
         return TextMatcher(text for text in self._texts.values() if text.is_compared)
 
-    def compare_new_texts(self, contracts: Iterable[tuple[Fingerprints, bool]]) -> TextMatcher:
+    def compare_new_texts(
+        self, contracts: Iterable[tuple[Fingerprints, bool]], is_experiment: bool = False
+    ) -> TextMatcher:
         """Returns the new texts without the common text of `contracts`, which are distinct and not withheld.
 
         Each has whether its objective is text. The others can be questions about one passage, so they make no text of
-        a document common. The result is not stored for a pattern that has matched only in another run's data.
+        a document common.
         """
         if not (matcher := TextMatcher(text for text in self._texts.values() if not text.is_compared)).groups:
             return matcher
@@ -441,9 +443,16 @@ class Selection:
             logger.warning(message, len(paths), paths[0])
         texts = [dataclasses.replace(text, is_compared=True, fingerprints=record) for text, record in pairs]
         self._texts.update({(text.exclusion, int(text.fingerprints[0])): text for text in texts})
-        roots = {walker.real_root for walker in self._walkers}
-        self._save_exclusions([text for text in texts if not roots.isdisjoint(text.exclusion.roots or roots)], {})
+        self._save_exclusions([text for text in texts if self._may_store_comparison(text, is_experiment)], {})
         return TextMatcher(texts)
+
+    def _may_store_comparison(self, text: ExcludedText, is_experiment: bool) -> bool:
+        """It binds all runs, so the pattern must match in this one. An experiment also omits the others' texts."""
+        roots = {walker.real_root for walker in self._walkers}
+        text_roots = {root for root in roots | text.exclusion.roots if is_inside(text.location, root)}
+        if is_experiment and text_roots and roots.isdisjoint(text_roots):
+            return False
+        return not roots.isdisjoint(text.exclusion.roots or roots)
 
     def _filter_member(self, member: Source) -> Problem | None:
         if not (matches := self._match_fields(member.fields)):
