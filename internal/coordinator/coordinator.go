@@ -165,6 +165,7 @@ func (c *coordinator) listTasks() []task {
 		c.newStoreTask(),
 		{name: "record exclusions", step: c.recordExclusions, followsProgress: true},
 		{name: "request signing key", step: c.keys.requestSigningKey, followsProgress: true},
+		{name: "resign without the signing key", step: c.keys.resignWithoutSigningKey},
 		{name: "supervise runs", step: c.runs.superviseRuns, followsProgress: true},
 		{name: "record selection", isLeaderOnly: true, step: c.results.recordSelections, followsProgress: true, events: c.machine.evaluations},
 		{name: "upgrade state", isLeaderOnly: true, step: c.log.upgradeOrResign, followsProgress: true},

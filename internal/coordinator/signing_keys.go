@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"sparsemerge/internal/client"
 	"sparsemerge/internal/coordinator/manifests"
@@ -25,6 +26,9 @@ import (
 // request to its address, so neither a backup nor a copy of its credentials yields one. See journal/key-epochs.md.
 const signingKeyDirectory = "signing-keys"
 
+// missingKeyTimeout is how long a leader waits for the signing key before it transfers its role.
+const missingKeyTimeout = 3 * time.Second
+
 // keyring signs with the key of the newest epoch, and exchanges that key with the other replicas.
 type keyring struct {
 	credentials *identity.Credentials
@@ -33,6 +37,8 @@ type keyring struct {
 	peers       *peerSet
 	// signingKeys holds the private keys in directory, by public key.
 	signingKeys sync.Map
+	// missingKeyTime is when resignWithoutSigningKey, which owns it, found the key missing. Otherwise it is zero.
+	missingKeyTime time.Time
 }
 
 // loadSigningKeys skips a damaged file, whose key the peers supply again.
@@ -89,18 +95,57 @@ func (k *keyring) requestSigningKey(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var group sync.WaitGroup
-	for _, voter := range k.peers.node.GetStatus().Voters {
+	voters := k.peers.node.GetStatus().Voters
+	failures := make([]error, len(voters))
+	for index, voter := range voters {
 		if voter.ID != k.peers.ownID {
 			group.Go(func() {
-				if k.newPeerClient(voter.Address).RequestSigningKey(ctx) == nil && k.hasSigningKey() {
+				if failures[index] = k.newPeerClient(voter.Address).RequestSigningKey(ctx); failures[index] == nil && k.hasSigningKey() {
 					cancel()
 				}
 			})
 		}
 	}
 	group.Wait()
-	_, _, err := k.getSigningKey()
-	return err
+	if _, _, err := k.getSigningKey(); err != nil {
+		return errors.Join(err, errors.Join(failures...))
+	}
+	return nil
+}
+
+// resignWithoutSigningKey transfers the role of a leader that cannot sign versions. Only a peer that reports that it lacks
+// the key too is no successor, because the fault may also fail this replica's queries.
+func (k *keyring) resignWithoutSigningKey(ctx context.Context) error {
+	if !k.peers.node.IsLeader() || !k.isAwaitingSigningKey() {
+		k.missingKeyTime = time.Time{}
+		return nil
+	}
+	if k.missingKeyTime.IsZero() {
+		k.missingKeyTime = time.Now()
+	}
+	if time.Since(k.missingKeyTime) < missingKeyTimeout {
+		return nil
+	}
+	k.missingKeyTime = time.Time{}
+	var successors []uint64
+	for _, voter := range k.peers.node.GetStatus().Voters {
+		if voter.ID != k.peers.ownID && !k.isPeerAwaitingSigningKey(ctx, voter.Address) {
+			successors = append(successors, voter.ID)
+		}
+	}
+	if len(successors) == 0 || !k.isAwaitingSigningKey() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, leadershipTransferTimeout)
+	defer cancel()
+	return k.peers.node.TransferLeadership(ctx, successors...)
+}
+
+func (k *keyring) isPeerAwaitingSigningKey(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
+	defer cancel()
+	var report protocol.ReplicaReport
+	return k.peers.callPeer(ctx, address, protocol.RouteReplicaStatus, nil, &report) == nil && report.Replica.IsAwaitingSigningKey
 }
 
 func (k *keyring) newPeerClient(address string) *client.Client {
