@@ -572,3 +572,24 @@ def test_instruction_of_an_excluded_record_is_common():
     write_records("data/b.jsonl", records)
     with open_corpus(create_arguments(exclude=["Acme"])) as corpus:
         assert corpus.count_contracts("completion") == 39
+
+
+@pytest.mark.parametrize(("own_length", "form_length"), [(900, 300), (450, 900)])
+def test_records_on_the_form_of_an_excluded_document_make_it_common(own_length, form_length):
+    leases = [f"{generate_text(index, own_length)} {generate_text('form', form_length)}" for index in range(31)]
+    write_text("data/Acme/a.txt", leases.pop())
+    write_records("data/b.jsonl", [{"prompt": lease, "completion": " no"} for lease in leases])
+    with open_corpus(create_arguments(exclude=["Acme"])) as corpus:
+        assert corpus.count_contracts("completion") == 30
+
+
+@pytest.mark.parametrize("is_experiment", [False, True])
+def test_later_quotations_of_a_text_that_is_excluded_in_another_run_are_withheld(is_experiment):
+    other, own = ("", "trial") if is_experiment else ("trial", "")
+    write_files("pilot/a.txt", "member/member.toml")
+    write_text("pilot/Acme/a.txt", f"{generate_text('start', 2000)} {(passage := generate_text('passage', 400))}")
+    scan_texts(data="pilot", experiment=other)
+    scan_texts("Acme", experiment=own)
+    for index in range(20):
+        write_text(f"data/{index}.txt", f"{generate_text(index, 200)} {passage}")
+    assert scan_texts(experiment=own) == scan_texts(experiment=own) == PUBLIC

@@ -342,14 +342,18 @@ class CorpusScan:
 
         Returns whether it has removed a contract.
         """
-        database, matcher = self._database, self._selection.create_matcher()
-        is_applied = (old_revision := database.replace_setting("excluded_texts", matcher.revision)) == matcher.revision
+        database, comparisons = self._database, "settings WHERE name LIKE 'comparison %'"
+        self._selection.restore_comparisons(stored := dict(database.execute(f"SELECT name, value FROM {comparisons}")))
+        matcher = self._selection.create_matcher()
+        is_applied = database.replace_setting("excluded_texts", matcher.revision) == matcher.revision
         is_changed = self._withhold_contracts(matcher, "is_held_out IS NULL" if is_applied else "TRUE")
         is_experiment = database.path.parent != self._selection.directory
-        matcher = self._selection.compare_new_texts(self._iterate_contracts(), is_experiment)
-        is_changed |= self._withhold_contracts(matcher, "TRUE")
-        database.replace_setting("excluded_texts", revision := self._selection.create_matcher().revision)
-        self._new_texts = matcher if revision != old_revision else TextMatcher(())
+        self._new_texts = self._selection.compare_new_texts(self._iterate_contracts(), is_experiment)
+        is_changed |= self._withhold_contracts(self._new_texts, "TRUE")
+        database.replace_setting("excluded_texts", self._selection.create_matcher().revision)
+        if stored != self._selection.own_comparisons:
+            database.execute(f"DELETE FROM {comparisons}")
+            database.executemany("INSERT INTO settings VALUES (?, ?)", self._selection.own_comparisons.items())
         return is_changed
 
     def _iterate_contracts(self) -> Iterator[tuple[Fingerprints, bool]]:

@@ -83,9 +83,10 @@ class OverlapIndex:
         """Reports whether any of `fingerprints` belongs to a text and is not common."""
         return not self._is_common[self._find_hits(fingerprints[1:])[1]].all()
 
-    def remove_hits(self, fingerprints: Fingerprints) -> Fingerprints:
-        """Returns `fingerprints` without those that a text has."""
-        return numpy.delete(fingerprints, self._find_hits(fingerprints[1:])[0] + 1)
+    def remove_quote(self, fingerprints: Fingerprints) -> Fingerprints:
+        """Returns `fingerprints` without those of the texts, if under half and under QUOTE_LENGTH remain."""
+        remainder = numpy.delete(fingerprints, self._find_hits(fingerprints[1:])[0] + 1)
+        return remainder if len(remainder) < min(len(fingerprints) / 2, QUOTE_LENGTH) else fingerprints
 
     def remove_common_text(
         self, contracts: Iterable[Fingerprints], ratio: int = COMMON_RATIO

@@ -31,6 +31,7 @@ from sparsemerge.documents.fingerprints import (
     Fingerprints,
     compute_fingerprints,
     compute_group_key,
+    decode_fingerprints,
     hash_checksum,
     join_fingerprints,
     load_key,
@@ -123,6 +124,8 @@ class Selection:
             load_approved_keys(directory),
         )
         self._matched, self._shared_names = set[Exclusion](), dict[str, SharedNames]()
+        # The fingerprints that compare_new_texts has not stored for all runs, by the name of a corpus's setting.
+        self.own_comparisons = dict[str, bytes]()
         self._mount_points = list_mount_points()
         self._unread_problems: list[Problem] = []  # Of covered files and directories.
         self._table_problems: list[Problem] = []  # Of the other tables and containers, unless they are damaged.
@@ -426,15 +429,15 @@ class Selection:
     ) -> TextMatcher:
         """Returns the new texts without the common text of `contracts`, which are distinct and not withheld.
 
-        Each has whether its objective is text. The others can be questions about one passage, so they make no text of
-        a document common.
+        Each has whether its objective is text. Any other that is mostly a passage of a document is a question about it,
+        and does not make it common.
         """
         if not (matcher := TextMatcher(text for text in self._texts.values() if not text.is_compared)).groups:
             return matcher
         documents = [[group[0].fingerprints] for group in matcher.groups if _is_document(group[0].location)]
         create_index = functools.cache(lambda: OverlapIndex(documents))
         counted = (
-            item if is_text or not documents else create_index().remove_hits(item) for item, is_text in contracts
+            item if is_text or not documents else create_index().remove_quote(item) for item, is_text in contracts
         )
         records = itertools.chain(*matcher.index.remove_common_text(counted))
         pairs = list(zip(itertools.chain(*matcher.groups), records, strict=True))
@@ -443,8 +446,23 @@ class Selection:
             logger.warning(message, len(paths), paths[0])
         texts = [dataclasses.replace(text, is_compared=True, fingerprints=record) for text, record in pairs]
         self._texts.update({(text.exclusion, int(text.fingerprints[0])): text for text in texts})
-        self._save_exclusions([text for text in texts if self._may_store_comparison(text, is_experiment)], {})
+        shared_texts = []
+        for text in texts:
+            if self._may_store_comparison(text, is_experiment):
+                shared_texts.append(text)
+            else:
+                self.own_comparisons[_format_text_name(text)] = text.fingerprints.tobytes()
+        self._save_exclusions(shared_texts, {})
         return TextMatcher(texts)
+
+    def restore_comparisons(self, comparisons: dict[str, bytes]) -> None:
+        """Takes earlier `own_comparisons` of this run, so that later contracts make no text common."""
+        for key, text in self._texts.items() if comparisons else ():
+            if not text.is_compared and (content := comparisons.get(name := _format_text_name(text))):
+                self._texts[key] = dataclasses.replace(
+                    text, is_compared=True, fingerprints=decode_fingerprints(content)
+                )
+                self.own_comparisons[name] = content
 
     def _may_store_comparison(self, text: ExcludedText, is_experiment: bool) -> bool:
         """It binds all runs, so the pattern must match in this one. An experiment also omits the others' texts."""
@@ -536,6 +554,10 @@ def _compute_group_term(text: ExcludedText) -> int:
     """Is 0 unless `text` stands for a "contract" value, or is a record of one without a sample."""
     key = int(text.fingerprints[0])
     return key + text.exclusion.generation if not text.has_sample and key != text.group_key else 0
+
+
+def _format_text_name(text: ExcludedText) -> str:
+    return f"comparison {text.exclusion.generation} {text.fingerprints[0]}"
 
 
 def _is_document(location: str) -> bool:
