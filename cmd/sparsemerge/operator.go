@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"sparsemerge/internal/client"
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator"
 )
 
@@ -55,7 +56,9 @@ func setClusterAction(command *cobra.Command, openDirectory func(string) (*opera
 // setTransferAction is setOperatorAction for a command that moves bulk data: --timeout bounds only the first contact.
 func setTransferAction(command *cobra.Command, action operatorAction) {
 	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, arguments []string) error {
-		if _, err := cluster.Client.GetView(ctx, ""); err != nil {
+		if _, err := cluster.Client.GetView(ctx, ""); errors.Is(err, protocol.ErrBadSignature) {
+			return fmt.Errorf("%w; if the cluster directory has retired the cluster's key, run `sparsemerge cluster wait`", err)
+		} else if err != nil {
 			return err
 		}
 		return action(command.Context(), cluster, arguments)

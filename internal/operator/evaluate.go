@@ -135,7 +135,8 @@ func (e *Evaluator) followUntilError(ctx context.Context) (err error) {
 			candidates = candidates[index+1:]
 		}
 		if tag = view.Tag; hasEnded {
-			return nil
+			_, err := e.FindRun(ctx, e.Run.String()) // Coordinators that have lost their disks also show another run.
+			return err
 		}
 	}
 }

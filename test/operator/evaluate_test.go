@@ -85,3 +85,27 @@ func TestEvaluationContinuesAfterAnOutageThatExceedsTheAttemptLimit(t *testing.T
 	require.NoError(t, <-result)
 	require.Equal(t, []uint32{0, 1}, slices.Compact(versions))
 }
+
+func TestEvaluationFailsIfTheClusterHasLostItsRun(t *testing.T) {
+	t.Parallel()
+	c := startConsortium(t, 0)
+	c.inviteFirms(1)
+	c.writeAdapter("initial")
+	run := c.createRun("initial")
+	evaluator := operator.Evaluator{
+		Operator: c.cluster.Operator, Run: run.ID, AdapterDirectory: c.getPath("evaluated"), OnCurve: func(health.CurveReport) error { return nil },
+		MeasureVersion: func(uint32) (operator.Measurement, error) {
+			return operator.Measurement{Loss: new(3.0), BaseLoss: 4}, nil
+		},
+	}
+	result := make(chan error, 1)
+	go func() { result <- evaluator.FollowRun(t.Context()) }()
+	c.waitUntil(func(t *assert.CollectT) {
+		assert.FileExists(t, c.getPath("cluster", "evaluations", run.ID.String()+".json"))
+	})
+	for _, node := range c.cluster.Coordinators {
+		c.eraseNode(node)
+	}
+	clustertest.StartNodes(t, c.cluster)
+	require.ErrorContains(t, <-result, run.ID.String())
+}

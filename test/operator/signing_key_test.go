@@ -286,7 +286,7 @@ func TestWaitOnCoordinatorsWithoutTheirDisksLeavesTheClusterUsable(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, firms := startTraining(t, 0)
-			restartCoordinators := func(oldSuffix, newSuffix string) (warnings string) {
+			restartCoordinators := func(oldSuffix, newSuffix string) {
 				for _, node := range c.cluster.Coordinators {
 					node.KillProcess()
 					require.NoError(t, os.RemoveAll(node.RuntimeDirectory))
@@ -296,13 +296,12 @@ func TestWaitOnCoordinatorsWithoutTheirDisksLeavesTheClusterUsable(t *testing.T)
 				for _, node := range c.cluster.Coordinators {
 					require.NoError(t, node.StartProcess())
 				}
-				_, warnings = c.expectExit(0, "cluster", "wait", "--timeout", "1m")
-				return warnings
 			}
 			c.rotateSigningKey()
 			c.trainRound(firms...)
 			expectedKeys := c.readFile(auditorKeyPath)
-			warnings := restartCoordinators("", ".unmounted")
+			restartCoordinators("", ".unmounted")
+			_, warnings := c.expectExit(0, "cluster", "wait", "--timeout", "1m")
 			require.Equal(t, expectedKeys, c.readFile(auditorKeyPath))
 			require.Contains(t, warnings, "the cluster is empty")
 			if isRotated {
@@ -310,6 +309,11 @@ func TestWaitOnCoordinatorsWithoutTheirDisksLeavesTheClusterUsable(t *testing.T)
 			}
 
 			restartCoordinators(".unmounted", "")
+			if isRotated {
+				c.findLeader()
+				c.expectError(3, "run `sparsemerge cluster wait`", "cluster", "backup", "refused", "--timeout", "10s")
+			}
+			c.runCommand("cluster", "wait", "--timeout", "1m")
 			c.trainRound(firms...)
 			c.runCommand("cluster", "backup", "backup")
 			c.runCommand("evidence", "evidence")

@@ -38,6 +38,9 @@ func AddAggregator(directory string, server config.Server) (Node, error) {
 		return Node{}, err
 	}
 	defer unlock()
+	if err := checkEdits(directory, cluster); err != nil {
+		return Node{}, err
+	}
 	// A removed aggregator may still run from its directory, and would load a new certificate there.
 	for server.ID = getNextID(cluster.Aggregators); ; server.ID++ {
 		if _, err := os.Stat(describeNode(directory, identity.RoleAggregator, server).Directory); err != nil {
@@ -91,6 +94,9 @@ func ReplaceCoordinator(directory string, oldID uint64, server config.Server, me
 		return Node{}, err
 	}
 	defer unlock()
+	if err := checkEdits(directory, cluster); err != nil {
+		return Node{}, err
+	}
 	index, err := findReplacedEntry(cluster.Coordinators, oldID, members)
 	if err != nil {
 		return Node{}, err

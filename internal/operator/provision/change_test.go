@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sparsemerge/internal/format/protocol"
 	"sparsemerge/internal/operator/provision"
 	"sparsemerge/internal/platform/config"
 	"sparsemerge/internal/platform/durable"
@@ -82,6 +83,7 @@ func TestRenewalTakesNoStoreFromItsReplica(t *testing.T) {
 	}
 	require.NoError(t, renewWithReplica(1))
 	require.ErrorContains(t, renewWithReplica(0), "cluster remove-aggregator 1")
+	expectRefusedChanges(t, directory, "cluster remove-aggregator 1")
 	require.NoError(t, renewWithReplica(1))
 }
 
@@ -94,6 +96,20 @@ func TestRenewalKeepsTheNumberOfCoordinators(t *testing.T) {
 	cluster.Coordinators = append(cluster.Coordinators, config.Server{ID: 2, Address: "127.0.0.1:7002"}, config.Server{ID: 3, Address: "127.0.0.1:7003"})
 	require.NoError(t, config.WriteTOML(filepath.Join(directory, provision.ClusterFile), cluster))
 	require.ErrorContains(t, provision.WriteNodes(directory, cluster), "lists 3 coordinators, expected 1")
+	expectRefusedChanges(t, directory, "lists 3 coordinators, expected 1")
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, "coordinator-1")))
 	require.NoError(t, provision.WriteNodes(directory, cluster))
+}
+
+// expectRefusedChanges checks the other commands that write every node's directory.
+func expectRefusedChanges(t *testing.T, directory, expectedMessage string) {
+	t.Helper()
+	server := config.Server{Address: "127.0.0.1:7009"}
+	_, err := provision.AddAggregator(directory, server)
+	require.ErrorContains(t, err, expectedMessage)
+	_, err = provision.ReplaceCoordinator(directory, 1, server, map[uint64]string{1: "127.0.0.1:7001"}, protocol.Revocations{}, func(uint64) error {
+		t.Error("the replacement was committed")
+		return nil
+	})
+	require.ErrorContains(t, err, expectedMessage)
 }

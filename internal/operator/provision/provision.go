@@ -154,7 +154,7 @@ func WriteNodes(directory string, cluster config.Cluster) error {
 	if cluster.Authority = current.Authority; !reflect.DeepEqual(current, cluster) {
 		return fmt.Errorf("another command has changed %s; repeat the command", ClusterFile)
 	}
-	if err := errors.Join(checkCoordinatorCount(directory, cluster), checkStoreReplicas(directory, cluster)); err != nil {
+	if err := checkEdits(directory, cluster); err != nil {
 		return err
 	}
 	revocations, err := ReadRevocations(directory, cluster)
@@ -171,6 +171,11 @@ func WriteNodes(directory string, cluster config.Cluster) error {
 		return err
 	}
 	return StoreRevocations(directory, cluster, revocations) // A directory that was created again has none.
+}
+
+// checkEdits refuses the edits of the cluster file that must not reach the nodes' directories.
+func checkEdits(directory string, cluster config.Cluster) error {
+	return errors.Join(checkCoordinatorCount(directory, cluster), checkStoreReplicas(directory, cluster))
 }
 
 // checkCoordinatorCount refuses another number of coordinators, because the nodes would count majorities that the log does not have.
