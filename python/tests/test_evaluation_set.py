@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import random
 import re
 import shutil
 import sqlite3
@@ -162,6 +163,22 @@ def test_short_questions_about_a_few_contexts_have_a_set():
     with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
         corpus.scan_files(Path("data"))
         assert corpus.list_passages(True, "completion")
+
+
+@pytest.mark.parametrize(
+    ("contract_count", "draft_count"),
+    [(2, 70), pytest.param(8, 35, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="like a form"))],
+)
+def test_no_draft_is_held_out_while_its_other_drafts_are_trained_on(contract_count, draft_count):
+    generator, texts = random.Random(0), []
+    for index in range(contract_count * draft_count):
+        words = generate_text(index % contract_count, 1500).split()
+        for _ in range(5):
+            words[generator.randrange(1500)] = f"edit{index}"
+        texts.append(" ".join(words))
+    replace_contracts(texts)
+    training, evaluation = scan_passages()
+    assert not {text[:60] for text in training} & {text[:60] for text in evaluation}
 
 
 def test_private_training_refuses_prompts_that_count_as_drafts_of_one_contract():

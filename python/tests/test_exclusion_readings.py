@@ -593,3 +593,12 @@ def test_later_quotations_of_a_text_that_is_excluded_in_another_run_are_withheld
     for index in range(20):
         write_text(f"data/{index}.txt", f"{generate_text(index, 200)} {passage}")
     assert scan_texts(experiment=own) == scan_texts(experiment=own) == PUBLIC
+
+
+def test_later_scan_of_an_experiment_keeps_the_common_text_of_production():
+    write_files("pilot/a.txt", "member/member.toml")
+    for path in ["pilot/Acme/a.txt", *(f"data/{index}.txt" for index in range(40))]:
+        write_text(path, f"{generate_text(path, 60)} {generate_text('form', 400)}")
+    for patterns in ([], ["Acme"], []):
+        scan_texts(data="pilot", experiment="trial")
+        assert len(scan_texts(*patterns) - PUBLIC) == 40

@@ -24,6 +24,8 @@ MINIMUM_UNIT_COUNT = 5
 # If more contracts than this fraction and this count overlap the set, they may come from the same templates as it does.
 MAXIMUM_OVERLAP_FRACTION, MAXIMUM_OVERLAP_COUNT = 0.1, 2
 FORMER_FINGERPRINT_COUNT = 128
+# Of the fingerprints of an instance of a form. One with fewer of its own is a draft, whose text is trained on.
+MINIMUM_OWN_SHARE = 0.08
 # The values of `is_held_out`. The overlapping passages of a contract with OVERLAP are in `dropped_passages`.
 OVERLAP, TRAINING, EVALUATION = -1, 0, 1
 # The representatives of one unit in ?2, and the drafts of the evaluation set, if they are entirely new.
@@ -195,21 +197,40 @@ def _refill_set(database: CorpusDatabase, objective: str, is_empty: bool) -> Non
         rows = database.execute(SELECT_FORM_INSTANCES, [objective]).fetchall()
         group_keys = list(_limit_groups(database, objective, rows))
         condition = f"{HAS_OBJECTIVE} AND group_key NOT IN (SELECT value FROM json_each(?))"
-        _add_contracts(database, objective, group_keys, condition, objective, json.dumps(group_keys))
+        _add_contracts(
+            database,
+            objective,
+            group_keys,
+            condition,
+            objective,
+            json.dumps(group_keys),
+            minimum_own_share=MINIMUM_OWN_SHARE,
+        )
 
 
 def _add_contracts(
-    database: CorpusDatabase, objective: str, group_keys: list[int], condition: str = IS_TRAINED, *parameters: object
+    database: CorpusDatabase,
+    objective: str,
+    group_keys: list[int],
+    condition: str = IS_TRAINED,
+    *parameters: object,
+    minimum_own_share: float = 0,
 ) -> bool:
-    """Adds the groups that overlap no former contract, nor one with SQL `condition`. Returns whether there are any."""
+    """Adds the groups that overlap no former contract, nor one with SQL `condition`. Returns whether there are any.
+
+    `minimum_own_share` of their fingerprints must not be common.
+    """
     source, overlaps = f"FROM contracts JOIN fingerprints ON contract = id WHERE {IN_GROUP}", set[int]()
     groups, query = [(objective, group_key) for group_key in group_keys], f"SELECT digest, group_key, content {source}"
     former = (row[0] for row in database.execute("SELECT content FROM former_contracts WHERE content IS NOT NULL"))
     present = (item for _, item in database.iterate_fingerprints(condition, *parameters))
     trained = itertools.chain(present, map(decode_fingerprints, former))
     if groups and (first := list(itertools.islice(trained, 1))):
-        index = OverlapIndex(_group_rows(row for group in groups for row in database.execute(query, group)))
-        index.remove_common_text((fingerprints for _, fingerprints in database.iterate_fingerprints()), 0)
+        index = OverlapIndex(texts := _group_rows(row for group in groups for row in database.execute(query, group)))
+        own_texts = index.remove_common_text((fingerprints for _, fingerprints in database.iterate_fingerprints()), 0)
+        for position, pair in enumerate(zip(own_texts, texts, strict=True)):
+            own_count, count = (sum(len(record) - 1 for record in text) for text in pair)
+            overlaps.update([position] if own_count < minimum_own_share * count else [])
         overlaps.update(itertools.chain.from_iterable(map(index.find_overlaps, itertools.chain(first, trained))))
     groups = [group for position, group in enumerate(groups) if position not in overlaps]
     query = f"INSERT OR IGNORE INTO evaluation_contracts SELECT digest, objective, group_key, content {source}"

@@ -448,7 +448,7 @@ class Selection:
         self._texts.update({(text.exclusion, int(text.fingerprints[0])): text for text in texts})
         shared_texts = []
         for text in texts:
-            if self._may_store_comparison(text, is_experiment):
+            if not is_experiment or self._may_store_comparison(text):
                 shared_texts.append(text)
             else:
                 self.own_comparisons[_format_text_name(text)] = text.fingerprints.tobytes()
@@ -464,11 +464,11 @@ class Selection:
                 )
                 self.own_comparisons[name] = content
 
-    def _may_store_comparison(self, text: ExcludedText, is_experiment: bool) -> bool:
-        """It binds all runs, so the pattern must match in this one. An experiment also omits the others' texts."""
+    def _may_store_comparison(self, text: ExcludedText) -> bool:
+        """That binds all runs, so an experiment stores only the comparison of a text in its own data."""
         roots = {walker.real_root for walker in self._walkers}
         text_roots = {root for root in roots | text.exclusion.roots if is_inside(text.location, root)}
-        if is_experiment and text_roots and roots.isdisjoint(text_roots):
+        if text_roots and roots.isdisjoint(text_roots):
             return False
         return not roots.isdisjoint(text.exclusion.roots or roots)
 
