@@ -137,10 +137,10 @@ def test_texts_have_a_set_although_records_of_another_objective_quote_them_all()
         assert len(corpus.list_passages(is_held_out=True)) >= 2
 
 
-def write_prompts(context_count, question_length, count=300):
+def write_prompts(context_count, question_length, count=300, seed=1):
     """Each has one of `context_count` shared texts, and a question of its own."""
     prompts = (
-        f"{generate_text(-1 - index % context_count, 120)} {generate_text(f'question {index}', question_length)}"
+        f"{generate_text(-seed - index % context_count, 120)} {generate_text(f'question {index}', question_length)}"
         for index in range(count)
     )
     lines = (json.dumps({"contract": index, "prompt": text, "completion": " no"}) for index, text in enumerate(prompts))
@@ -155,6 +155,16 @@ def test_prompts_that_share_an_instruction_have_a_set_and_keep_their_training_da
             corpus.scan_files(Path("data"))
             training, evaluation = (corpus.list_passages(side, "completion") for side in (False, True))
             assert len(training) >= 270 and len(evaluation) >= 5 * (question_length > 2)
+
+
+@pytest.mark.parametrize("seed", range(2, 10))
+@pytest.mark.parametrize("question_length", [2, 5])
+def test_added_prompts_that_share_an_instruction_are_trained_on(question_length, seed):
+    with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
+        for count in (300, 800):
+            write_prompts(1, question_length, count, seed)
+            corpus.scan_files(Path("data"))
+            assert len(corpus.list_passages(False, "completion")) >= 0.85 * count
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are drafts of five standard forms")

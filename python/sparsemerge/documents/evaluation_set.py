@@ -7,12 +7,12 @@ those of each removed contract that was trained on, so that no later draft of it
 import itertools
 import json
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from sparsemerge.documents.corpus_database import CorpusDatabase
 from sparsemerge.documents.evaluation_store import SELECT_ROWS, Row
 from sparsemerge.documents.fingerprints import FINGERPRINT_TYPE, Fingerprints, compute_fingerprints, decode_fingerprints
-from sparsemerge.documents.overlap import OverlapIndex
+from sparsemerge.documents.overlap import MAXIMUM_TEXTS_PER_FINGERPRINT, OverlapIndex
 
 HELD_OUT_PERIOD = 20
 # A larger unit is a standard form, which can be most of a member's data.
@@ -41,11 +41,12 @@ SELECT_FORM_INSTANCES = f"""SELECT group_key FROM contracts WHERE objective = ?1
         AND max(unit) IN (SELECT unit FROM contracts WHERE objective = ?1
             GROUP BY unit HAVING count(DISTINCT group_key) > {MAXIMUM_UNIT_SIZE})
     ORDER BY group_key"""
-IS_TRAINED = f"is_held_out = {TRAINING}"
 IS_PRESENT = "EXISTS (SELECT 1 FROM contracts WHERE digest = evaluation_contracts.digest)"
 # The + avoids the index, in whose order SQLite would read the rows of nearly all contracts at random.
 HAS_OBJECTIVE = "+objective = ?"
 IN_GROUP = "objective = ? AND group_key = ?"
+FROM_GROUP = f"FROM contracts JOIN fingerprints ON contract = id WHERE {IN_GROUP}"
+SELECT_GROUP = f"SELECT digest, group_key, content {FROM_GROUP}"
 
 
 def split_new_contracts(database: CorpusDatabase, key: bytes, stored_rows: list[Row] | None) -> None:
@@ -193,50 +194,60 @@ def _refill_set(database: CorpusDatabase, objective: str, is_empty: bool) -> Non
     if _add_contracts(database, objective, candidates) or not is_empty:
         return
     # Records of another objective can quote every contract.
-    if not _add_contracts(database, objective, candidates, f"{IS_TRAINED} AND {HAS_OBJECTIVE}", objective):
-        rows = database.execute(SELECT_FORM_INSTANCES, [objective]).fetchall()
-        group_keys = list(_limit_groups(database, objective, rows))
-        condition = f"{HAS_OBJECTIVE} AND group_key NOT IN (SELECT value FROM json_each(?))"
-        _add_contracts(
-            database,
-            objective,
-            group_keys,
-            condition,
-            objective,
-            json.dumps(group_keys),
-            minimum_own_share=MINIMUM_OWN_SHARE,
-        )
+    if not _add_contracts(database, objective, candidates, compares_other_objectives=False):
+        _add_form_instances(database, objective)
 
 
 def _add_contracts(
-    database: CorpusDatabase,
-    objective: str,
-    group_keys: list[int],
-    condition: str = IS_TRAINED,
-    *parameters: object,
-    minimum_own_share: float = 0,
+    database: CorpusDatabase, objective: str, group_keys: list[int], compares_other_objectives: bool = True
 ) -> bool:
-    """Adds the groups that overlap no former contract, nor one with SQL `condition`. Returns whether there are any.
-
-    `minimum_own_share` of their fingerprints must not be common.
-    """
-    source, overlaps = f"FROM contracts JOIN fingerprints ON contract = id WHERE {IN_GROUP}", set[int]()
-    groups, query = [(objective, group_key) for group_key in group_keys], f"SELECT digest, group_key, content {source}"
-    former = (row[0] for row in database.execute("SELECT content FROM former_contracts WHERE content IS NOT NULL"))
-    present = (item for _, item in database.iterate_fingerprints(condition, *parameters))
-    trained = itertools.chain(present, map(decode_fingerprints, former))
+    """Adds those of the groups that overlap nothing that was trained on. Returns whether there are any."""
+    groups, overlaps = [(objective, group_key) for group_key in group_keys], set[int]()
+    condition = f"is_held_out = {TRAINING} AND (? OR {HAS_OBJECTIVE})"
+    trained = _iterate_with_former_contracts(database, condition, compares_other_objectives, objective)
     if groups and (first := list(itertools.islice(trained, 1))):
-        index = OverlapIndex(texts := _group_rows(row for group in groups for row in database.execute(query, group)))
-        own_texts = index.remove_common_text((fingerprints for _, fingerprints in database.iterate_fingerprints()), 0)
-        for position, pair in enumerate(zip(own_texts, texts, strict=True)):
-            own_count, count = (sum(len(record) - 1 for record in text) for text in pair)
-            overlaps.update([position] if own_count < minimum_own_share * count else [])
+        index = OverlapIndex(_group_rows(row for group in groups for row in database.execute(SELECT_GROUP, group)))
+        index.remove_common_text((fingerprints for _, fingerprints in database.iterate_fingerprints()), 0)
         overlaps.update(itertools.chain.from_iterable(map(index.find_overlaps, itertools.chain(first, trained))))
-    groups = [group for position, group in enumerate(groups) if position not in overlaps]
-    query = f"INSERT OR IGNORE INTO evaluation_contracts SELECT digest, objective, group_key, content {source}"
+    _insert_groups(database, groups := [group for position, group in enumerate(groups) if position not in overlaps])
+    return bool(groups)
+
+
+def _add_form_instances(database: CorpusDatabase, objective: str) -> None:
+    """Adds those of SELECT_FORM_INSTANCES that overlap no other contract, so that none is dropped from training."""
+    group_keys = list(
+        _limit_groups(database, objective, database.execute(SELECT_FORM_INSTANCES, [objective]).fetchall())
+    )
+    if not (rows := [row for key in group_keys for row in database.execute(SELECT_GROUP, [objective, key])]):
+        return
+    index, overlaps = OverlapIndex(texts := _group_rows(rows)), set[int]()
+    own_texts = index.remove_common_text((fingerprints for _, fingerprints in database.iterate_fingerprints()), 0)
+    condition = f"{HAS_OBJECTIVE} AND group_key NOT IN (SELECT value FROM json_each(?))"
+    for fingerprints in _iterate_with_former_contracts(database, condition, objective, json.dumps(group_keys)):
+        if len(positions := index.find_overlaps(fingerprints)) >= MAXIMUM_TEXTS_PER_FINGERPRINT:
+            return  # The form has not become common, and the index has omitted further overlaps.
+        overlaps.update(positions)
+    for position, pair in enumerate(zip(own_texts, texts, strict=True)):
+        own_count, count = (sum(len(record) - 1 for record in text) for text in pair)
+        if position not in overlaps and own_count >= MINIMUM_OWN_SHARE * count:
+            _insert_groups(database, [(objective, group_keys[position])])
+    # _drop_overlaps counts only the new contracts, among which the form may not be common.
+    contents = zip((record.tobytes() for text in own_texts for record in text), (row[0] for row in rows), strict=True)
+    database.executemany("UPDATE evaluation_contracts SET content = ? WHERE digest = ?", contents)
+
+
+def _iterate_with_former_contracts(
+    database: CorpusDatabase, condition: str, *parameters: object
+) -> Iterator[Fingerprints]:
+    yield from (fingerprints for _, fingerprints in database.iterate_fingerprints(condition, *parameters))
+    for (content,) in database.execute("SELECT content FROM former_contracts WHERE content IS NOT NULL"):
+        yield decode_fingerprints(content)
+
+
+def _insert_groups(database: CorpusDatabase, groups: list[tuple[str, int]]) -> None:
+    query = f"INSERT OR IGNORE INTO evaluation_contracts SELECT digest, objective, group_key, content {FROM_GROUP}"
     database.executemany(query, groups)
     database.executemany(f"UPDATE contracts SET is_held_out = {EVALUATION} WHERE {IN_GROUP}", groups)
-    return bool(groups)
 
 
 def _has_common_templates(database: CorpusDatabase, objective: str) -> bool:
