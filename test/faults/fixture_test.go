@@ -83,6 +83,13 @@ func startFixture(t *testing.T, options bench.Options) fixture {
 	return fixture{session, injector, t}
 }
 
+// dropUploadReplies discards the replies to the updates of source. A view on a new connection passes, because after a failed
+// attempt a member uploads only to a replica that has answered with one.
+func (f fixture) dropUploadReplies(source string) (heal func()) {
+	const minimumUploadBytes = 2000
+	return f.Testbed.Network.AddRules(faults.Rule{Source: source, Effect: faults.DropRepliesAfterHandshake, MinimumSentBytes: minimumUploadBytes})
+}
+
 // requireNoViolation ends the run and checks its history.
 func (f fixture) requireNoViolation() bench.Report {
 	f.t.Helper()

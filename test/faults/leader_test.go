@@ -64,7 +64,7 @@ func TestLeaderDiesBeforeCommit(t *testing.T) {
 func TestLeaderDiesAfterCommitBeforeReply(t *testing.T) {
 	f := startFixture(t, getOptions(fullMemberCount))
 	f.killLeaderInRound(func(round gatedRound, _ *faults.Target) func() {
-		heal := f.Testbed.Network.AddRules(faults.Rule{Source: faults.SimulatedMembers, Effect: faults.DropRepliesAfterHandshake})
+		heal := f.dropUploadReplies(faults.SimulatedMembers)
 		round.releaseAll()
 		f.waitUntil("updates are committed", func() bool {
 			run := f.getStatus().Runs[0]

@@ -49,9 +49,7 @@ func TestAcknowledgementLostOnSlowLink(t *testing.T) {
 	round.finishRound()
 
 	f.waitUntil("the agent has the task of round 2", func() bool { return trainer.GetCheckedRound() == 2 })
-	// The agent uploads only to a replica that has answered with a view since the last failure, so views pass until it is saved.
-	const minimumUploadBytes = 2000
-	healUploads := f.Testbed.Network.AddRules(faults.Rule{Source: agent.Name, Effect: faults.DropRepliesAfterHandshake, MinimumSentBytes: minimumUploadBytes})
+	healUploads := f.dropUploadReplies(agent.Name)
 	resumeTrainer()
 	f.waitUntil("the agent is saved in round 2", func() bool { return f.getAgentStatus(agent).LastSavedRound == 2 })
 	heal = f.Testbed.Network.AddRules(faults.Rule{Source: agent.Name, Effect: faults.DropRepliesAfterHandshake})
