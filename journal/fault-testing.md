@@ -81,6 +81,9 @@ members start a new TLS handshake after each timeout, and the logs show that the
 The probable cause is that handshakes and Raft compete for the same cores without priority. The product is unchanged.
 Commit `ae4b8eb` ran the tests with 400 members one at a time, which only hid the condition, so they run in parallel again.
 
+It also failed in a whole `make test` on two cores. On two shared cores, beside another test with 400 members and two fault schedules, it passed in none of four runs, and in none of three with 0.6.0.
+Without the other 400 members it passed there in 24 s, and alone on one core in 24 s, one run each.
+
 ## Further runs
 
 - An independent model once saw rounds stall around `replace-coordinator` with five replicas, and lost the evidence. It did not recur in 76 replacements under load, each with one other
