@@ -449,20 +449,33 @@ func TestOfflineMembersAndNewcomersStayOutOfTheNextRunsQuorum(t *testing.T) {
 	require.Equal(t, 8, c.planRound(next).Next.Descriptor.PresentCount)
 }
 
-func TestSilentMembersStayOutOfTheNextRunsQuorumUntilTheySend(t *testing.T) {
-	c := newConsortium(t, 20)
-	c.openRound()
-	for range 2 {
-		c.submitUpdates(c.listRoster()[:11], 0)
-		c.publishAtDeadline()
+// Members that were too slow for one deadline can meet the next, but only if rounds wait for them.
+func TestSilentMembersReturnToTheQuorumInTheNextRunOrWithALongerDeadline(t *testing.T) {
+	createConsortium := func() *consortium {
+		c := newConsortium(t, 20)
+		c.openRound()
+		for range 2 {
+			c.submitUpdates(c.listRoster()[:9], 0)
+			c.publishAtDeadline()
+		}
+		require.Equal(t, 9, c.run.Round.Descriptor.PresentCount)
+		return c
 	}
+	for factor, expectedCount := range map[float64]int{0.5: 9, 2: 20} {
+		c := createConsortium()
+		require.Nil(t, c.updateSettings(func(settings *protocol.RunSettings) { settings.DeadlineSeconds *= factor }))
+		c.submitUpdates(c.listRoster()[:9], 0)
+		c.publishAtDeadline()
+		require.Equal(t, expectedCount, c.run.Round.Descriptor.PresentCount, "the deadline was multiplied by %g", factor)
+	}
+
+	c := createConsortium()
 	c.state.ApplyCommand(&round.Command{ControlRun: &round.ControlRun{Action: protocol.ActionStop}})
 	c.publishAtDeadline()
 	c.run.Evaluation.Result = new(protocol.RunResult)
 	request := protocol.RunRequest{Run: protocol.RunID{1}, Settings: c.run.Settings}
 	require.Nil(t, c.state.ApplyCommand(&round.Command{CreateRun: &round.CreateRun{Request: request, ParameterCount: 1 << 20}}).Refusal)
-	descriptor := c.planRound(c.state.GetCurrentRun("")).Next.Descriptor
-	require.Equal(t, []int{20, 11}, []int{descriptor.RosterCount, descriptor.PresentCount})
+	require.Equal(t, 20, c.planRound(c.state.GetCurrentRun("")).Next.Descriptor.PresentCount)
 }
 
 func TestMemberThatEnrolsBetweenTwoRunsIsPresentInTheSecond(t *testing.T) {

@@ -106,8 +106,8 @@ func (s *State) markJoining(member uint32) {
 }
 
 // copyAbsences returns the participants of a run that replaces previous, which may be nil. A stopped agent could not
-// announce its absence again. Offline members and newcomers that have not caught up are offline until they are ready, and silent
-// members are silent until an update of theirs is saved.
+// announce its absence again. Offline members and newcomers that have not caught up are offline until they are ready.
+// Silent members are present again, because they may meet the new run's deadline.
 func copyAbsences(previous *Run) map[uint32]Participant {
 	participants := map[uint32]Participant{}
 	if previous == nil {
@@ -119,8 +119,6 @@ func copyAbsences(previous *Run) map[uint32]Participant {
 			participants[member] = Participant{IsAbsent: true, IsWithdrawn: true, IsDeclining: true, IsAway: true, WithdrawalReason: participant.WithdrawalReason}
 		case participant.AbsentRoundCount >= offlineRoundCount:
 			participants[member] = Participant{IsAbsent: true, AbsentRoundCount: offlineRoundCount}
-		case participant.MissedDeadlineCount >= silentDeadlineCount:
-			participants[member] = Participant{MissedDeadlineCount: silentDeadlineCount}
 		}
 	}
 	return participants

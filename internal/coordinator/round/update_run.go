@@ -49,6 +49,11 @@ func (c *UpdateRun) computeDecision(s *State, _ *Command) (decision, error) {
 		if c.Update.Settings.DurationSeconds != run.Settings.DurationSeconds {
 			run.PlannedRoundCount = 0
 		}
+		if c.Update.Settings.DeadlineSeconds > run.Settings.DeadlineSeconds { // Silent members may meet the new deadline.
+			for member := range run.Participants {
+				run.changeParticipant(member, func(participant *Participant) { participant.MissedDeadlineCount = 0 })
+			}
+		}
 		if run.Settings = c.Update.Settings; !keepsEnding {
 			run.Ending, run.Evaluation.Result = "", nil
 			run.SettingsRevision++
