@@ -584,7 +584,7 @@ def test_records_on_the_form_of_an_excluded_document_make_it_common(own_length, 
 
 
 @pytest.mark.parametrize("is_experiment", [False, True])
-def test_later_quotations_of_a_text_that_is_excluded_in_another_run_are_withheld(is_experiment):
+def test_later_quotations_of_a_text_that_is_excluded_in_another_run_are_withheld(is_experiment, capsys):
     other, own = ("", "trial") if is_experiment else ("trial", "")
     write_files("pilot/a.txt", "member/member.toml")
     write_text("pilot/Acme/a.txt", f"{generate_text('start', 2000)} {(passage := generate_text('passage', 400))}")
@@ -593,6 +593,7 @@ def test_later_quotations_of_a_text_that_is_excluded_in_another_run_are_withheld
     for index in range(20):
         write_text(f"data/{index}.txt", f"{generate_text(index, 200)} {passage}")
     assert scan_texts(experiment=own) == scan_texts(experiment=own) == PUBLIC
+    assert set(print_texts(capsys, experiment=own)) == PUBLIC
 
 
 def test_later_scan_of_an_experiment_keeps_the_common_text_of_production():

@@ -8,6 +8,7 @@ import itertools
 import json
 import logging
 import os
+import sqlite3
 import sys
 import tempfile
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -18,6 +19,7 @@ import filelock
 
 from sparsemerge.documents.contracts import has_records, is_container
 from sparsemerge.documents.corpus import Corpus, FileKeys
+from sparsemerge.documents.corpus_database import read_comparisons
 from sparsemerge.documents.exclusion_store import list_new_patterns, list_patterns, store_patterns
 from sparsemerge.documents.exclusions import SKIP_PREFIX
 from sparsemerge.documents.extraction import Problem
@@ -30,7 +32,7 @@ from sparsemerge.documents.selection import Candidate, Selection
 from sparsemerge.documents.storage import format_location, parse_location
 from sparsemerge.errors import NoDataError, SparsemergeError
 from sparsemerge.redaction.settings import add_redaction_arguments, list_redaction_lines
-from sparsemerge.run_directory import create_run_directory, is_member_directory
+from sparsemerge.run_directory import create_run_directory, get_run_directory, is_member_directory
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +44,7 @@ Result = TypeVar("Result")
 
 def add_selection_arguments(parser: argparse.ArgumentParser, requires_data: bool = True) -> None:
     """Adds the flags that select files and text."""
+    parser.set_defaults(experiment="")
     add_list_argument = functools.partial(parser.add_argument, action="extend", nargs="+")
     add_list_argument(
         "--data",
@@ -68,7 +71,6 @@ def add_selection_arguments(parser: argparse.ArgumentParser, requires_data: bool
 
 def add_scan_arguments(parser: argparse.ArgumentParser, requires_data: bool = True) -> None:
     """Adds the flags that run_scan and open_corpus read, apart from --directory and --run."""
-    parser.set_defaults(experiment="")
     add_selection_arguments(parser, requires_data)
     parser.add_argument("--scan-only", action="store_true", help="read the contracts, report problems and exit")
     parser.add_argument(
@@ -226,6 +228,12 @@ def iterate_candidates(
     selection = Selection(arguments.data, list_exclusions(arguments), arguments.directory, is_review=True)
     selection.record_covered_files()
     selection.check_patterns()
+    if arguments.experiment and selection.has_new_texts:
+        corpus_path = get_run_directory(arguments.directory, arguments.experiment) / "corpus.sqlite"
+        try:
+            selection.restore_comparisons(read_comparisons(corpus_path))
+        except sqlite3.DatabaseError as error:
+            raise SparsemergeError(f"cannot read {corpus_path}: {error}; run --scan-only first") from error
 
     def read_candidates(
         items: Iterable[Path | Problem], is_final: Callable[[Path, Candidate], bool]

@@ -1,5 +1,6 @@
 """The SQLite file of a corpus."""
 
+import contextlib
 import itertools
 import logging
 import os
@@ -17,6 +18,8 @@ logger = logging.getLogger(__name__)
 FORMAT_VERSION = 10
 # The processes that check the files read the corpus while a scan writes it.
 LOCK_TIMEOUT_SECONDS = 60
+# The rows with Selection.own_comparisons.
+COMPARISONS = "settings WHERE name LIKE 'comparison %'"
 # The capacity of a slot is a multiple of this, so that a passage of a similar length can reuse it.
 SLOT_ALIGNMENT_BYTES = 64
 # A row of `contracts` is one distinct text, and `copies` lists the files that hold it. `group_key` is the digest of its
@@ -104,6 +107,16 @@ CONNECTION_SETTINGS = """
 PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON; PRAGMA journal_mode = DELETE; PRAGMA synchronous = EXTRA;
 PRAGMA temp_store = MEMORY; PRAGMA cache_size = -65536;
 """
+
+
+def read_comparisons(path: Path) -> dict[str, bytes]:
+    """Returns the rows of COMPARISONS in the corpus at `path`, if there is one. Writes nothing."""
+    if not path.exists():
+        return {}
+    location = f"{path.absolute().as_uri()}?mode=ro"
+    with contextlib.closing(sqlite3.connect(location, LOCK_TIMEOUT_SECONDS, uri=True)) as database:
+        is_current = database.execute("PRAGMA user_version").fetchone()[0] == FORMAT_VERSION
+        return dict(database.execute(f"SELECT name, value FROM {COMPARISONS}")) if is_current else {}
 
 
 class CorpusDatabase(sqlite3.Connection):

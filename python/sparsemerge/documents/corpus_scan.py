@@ -13,7 +13,7 @@ from pathlib import Path
 from sparsemerge.documents import evaluation_set
 from sparsemerge.documents.access_thread import iterate_in_access_thread
 from sparsemerge.documents.containers import CONTAINER_REASONS
-from sparsemerge.documents.corpus_database import CorpusDatabase
+from sparsemerge.documents.corpus_database import COMPARISONS, CorpusDatabase
 from sparsemerge.documents.corpus_units import CHECKSUM_SHIFT, assign_units, get_compared_text
 from sparsemerge.documents.evaluation_store import share_evaluation_set
 from sparsemerge.documents.extraction import Problem
@@ -342,8 +342,8 @@ class CorpusScan:
 
         Returns whether it has removed a contract.
         """
-        database, comparisons = self._database, "settings WHERE name LIKE 'comparison %'"
-        self._selection.restore_comparisons(stored := dict(database.execute(f"SELECT name, value FROM {comparisons}")))
+        database = self._database
+        self._selection.restore_comparisons(stored := dict(database.execute(f"SELECT name, value FROM {COMPARISONS}")))
         matcher = self._selection.create_matcher()
         is_applied = database.replace_setting("excluded_texts", matcher.revision) == matcher.revision
         is_changed = self._withhold_contracts(matcher, "is_held_out IS NULL" if is_applied else "TRUE")
@@ -352,7 +352,7 @@ class CorpusScan:
         is_changed |= self._withhold_contracts(self._new_texts, "TRUE")
         database.replace_setting("excluded_texts", self._selection.create_matcher().revision)
         if stored != self._selection.own_comparisons:
-            database.execute(f"DELETE FROM {comparisons}")
+            database.execute(f"DELETE FROM {COMPARISONS}")
             database.executemany("INSERT INTO settings VALUES (?, ?)", self._selection.own_comparisons.items())
         return is_changed
 
