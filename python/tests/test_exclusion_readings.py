@@ -594,6 +594,11 @@ def test_later_quotations_of_a_text_that_is_excluded_in_another_run_are_withheld
         write_text(f"data/{index}.txt", f"{generate_text(index, 200)} {passage}")
     assert scan_texts(experiment=own) == scan_texts(experiment=own) == PUBLIC
     assert set(print_texts(capsys, experiment=own)) == PUBLIC
+    for index in range(20):
+        write_text(f"pilot/{index}.txt", f"{generate_text(index, 200)} {passage}")
+    scan_texts(data="pilot", experiment=other)
+    write_text("data/last.txt", f"{generate_text('last', 200)} {passage}")
+    assert set(print_texts(capsys, experiment=own)) == scan_texts(experiment=own) == PUBLIC
 
 
 def test_later_scan_of_an_experiment_keeps_the_common_text_of_production():

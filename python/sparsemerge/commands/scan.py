@@ -228,7 +228,7 @@ def iterate_candidates(
     selection = Selection(arguments.data, list_exclusions(arguments), arguments.directory, is_review=True)
     selection.record_covered_files()
     selection.check_patterns()
-    if arguments.experiment and selection.has_new_texts:
+    if arguments.experiment:
         corpus_path = get_run_directory(arguments.directory, arguments.experiment) / "corpus.sqlite"
         try:
             selection.restore_comparisons(read_comparisons(corpus_path))

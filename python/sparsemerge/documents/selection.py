@@ -456,9 +456,9 @@ class Selection:
         return TextMatcher(texts)
 
     def restore_comparisons(self, comparisons: dict[str, bytes]) -> None:
-        """Takes earlier `own_comparisons` of this run, so that later contracts make no text common."""
+        """Takes earlier `own_comparisons` of this run, so that no later contract or run makes a text common."""
         for key, text in self._texts.items() if comparisons else ():
-            if not text.is_compared and (content := comparisons.get(name := _format_text_name(text))):
+            if content := comparisons.get(name := _format_text_name(text)):
                 self._texts[key] = dataclasses.replace(
                     text, is_compared=True, fingerprints=decode_fingerprints(content)
                 )
