@@ -46,6 +46,9 @@ func setClusterAction(command *cobra.Command, openDirectory func(string) (*opera
 			fmt.Errorf("--timeout of %s passed: %w", *timeout, context.DeadlineExceeded))
 		defer cancel()
 		err = action(ctx, cluster, arguments)
+		if errors.Is(err, protocol.ErrBadSignature) {
+			return fmt.Errorf("%w\nIf the cluster directory has retired that key, %s", err, operator.RetiredKeyAdvice)
+		}
 		if errors.Is(err, client.ErrUnreachable) && command.Name() != "status" {
 			return fmt.Errorf("%w\nA change may or may not have taken effect. `sparsemerge status` shows which coordinators answer", err)
 		}
@@ -56,9 +59,7 @@ func setClusterAction(command *cobra.Command, openDirectory func(string) (*opera
 // setTransferAction is setOperatorAction for a command that moves bulk data: --timeout bounds only the first contact.
 func setTransferAction(command *cobra.Command, action operatorAction) {
 	setOperatorAction(command, requestTimeout, func(ctx context.Context, cluster *operator.Operator, arguments []string) error {
-		if _, err := cluster.Client.GetView(ctx, ""); errors.Is(err, protocol.ErrBadSignature) {
-			return fmt.Errorf("%w; if the cluster directory has retired the cluster's key, run `sparsemerge cluster wait`", err)
-		} else if err != nil {
+		if _, err := cluster.Client.GetView(ctx, ""); err != nil {
 			return err
 		}
 		return action(command.Context(), cluster, arguments)

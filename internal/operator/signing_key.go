@@ -86,9 +86,13 @@ func (o *Operator) storeKeyEpochs(ctx context.Context, number uint64) error {
 	return provision.StoreKeyChain(o.Directory, o.Client.GetKeyChain())
 }
 
-// rotateKeyIfDue replaces a signing key that a revoked coordinator has, or that an epoch of the cluster directory has replaced.
-// Without the authority's key, or if the cluster has lost its state, it only warns.
+// RetiredKeyAdvice applies if the coordinators sign with a key that the cluster directory has retired.
+const RetiredKeyAdvice = "start the coordinators with their newest data directories, or keep their current data with `sparsemerge cluster rotate-key`"
+
+// rotateKeyIfDue replaces a signing key that a revoked coordinator has, or that a restore has left. Without the authority's key it only warns.
+// A cluster that lacks an epoch of the cluster directory may run on the wrong data, which a new epoch would certify.
 func (o *Operator) rotateKeyIfDue(ctx context.Context) error {
+	knownEpoch := o.Client.GetKeyChain().GetNewestEpoch().Number
 	state, err := o.Client.GetSigningKeyState(ctx)
 	if errors.Is(err, client.ErrUnknownRoute) { // Releases up to 0.5.0 have no epochs.
 		return nil
@@ -96,21 +100,21 @@ func (o *Operator) rotateKeyIfDue(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	isOutdated := state.Epoch < o.Client.GetKeyChain().GetNewestEpoch().Number
-	if !state.IsRotationDue && !isOutdated {
-		return o.storeKeyEpochs(ctx, state.Epoch)
-	}
-	if isOutdated {
+	if state.Epoch < knownEpoch {
 		status, err := o.Client.GetRunState(ctx, "")
 		if err != nil {
 			return err
 		}
-		// An epoch of an empty cluster would retire the key of the data that may still return.
 		if len(status.Members) == 0 && len(state.LastManifests) == 0 {
-			slog.Warn("the cluster is empty, but its directory has been used; start the coordinators with their data directories, " +
-				"run `sparsemerge cluster restore`, or start again with `sparsemerge cluster rotate-key`")
+			slog.Warn("the cluster is empty, but its directory has been used; run `sparsemerge cluster restore`, " + RetiredKeyAdvice)
 			return nil
 		}
+		if !state.IsRotationDue {
+			return fmt.Errorf("the cluster has key epoch %d, but its directory has %d; %s", state.Epoch, knownEpoch, RetiredKeyAdvice)
+		}
+	}
+	if !state.IsRotationDue {
+		return o.storeKeyEpochs(ctx, state.Epoch)
 	}
 	epoch, err := o.RotateSigningKey(ctx)
 	if errors.Is(err, fs.ErrNotExist) {

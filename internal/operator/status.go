@@ -69,8 +69,7 @@ func (o *Operator) FindLeader(ctx context.Context) (leader uint64, err error) {
 // It also calls updateDirectory and rotateKeyIfDue. Those can take long, so the check that decides the result follows them.
 func (o *Operator) WaitUntilHealthy(ctx context.Context) error {
 	err := waitUntilSuccess(ctx, func() error {
-		// A key that the cluster directory has retired gives bad signatures until the rotation.
-		if _, err := o.checkReplicas(ctx, math.MaxInt64); err != nil && !errors.Is(err, protocol.ErrBadSignature) {
+		if _, err := o.checkReplicas(ctx, math.MaxInt64); err != nil {
 			return err
 		}
 		return o.updateDirectory(ctx)

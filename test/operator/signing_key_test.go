@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -280,42 +281,60 @@ func TestRestoredClusterSignsWithAKeyThatSupersedesLostEpochs(t *testing.T) {
 	}
 }
 
+// swapDataDirectories restarts the coordinators with the data directories of the previous call, or with empty ones.
+func (c *consortium) swapDataDirectories() {
+	for _, node := range c.cluster.Coordinators {
+		node.KillProcess()
+		current, other := node.DataDirectory, node.DataDirectory+".other"
+		require.NoError(c.t, errors.Join(os.RemoveAll(node.RuntimeDirectory), os.MkdirAll(other, 0o700),
+			os.Rename(current, current+".swap"), os.Rename(other, current), os.Rename(current+".swap", other)))
+	}
+	for _, node := range c.cluster.Coordinators {
+		require.NoError(c.t, node.StartProcess())
+	}
+	c.findLeader()
+}
+
 func TestWaitOnCoordinatorsWithoutTheirDisksLeavesTheClusterUsable(t *testing.T) {
 	t.Parallel()
-	for name, isRotated := range map[string]bool{"wait keeps the key": false, "wait repairs a rotation": true} {
+	c, firms := startTraining(t, 0)
+	c.rotateSigningKey()
+	c.trainRound(firms...)
+	expectedKeys := c.readFile(auditorKeyPath)
+	c.swapDataDirectories()
+	_, warnings := c.expectExit(0, "cluster", "wait")
+	require.Equal(t, expectedKeys, c.readFile(auditorKeyPath))
+	require.Contains(t, warnings, "the cluster is empty")
+
+	c.swapDataDirectories()
+	c.trainRound(firms...)
+	c.runCommand("evidence", "evidence")
+	c.runCommand("verify", "evidence", "--cluster-key", auditorKeyPath)
+}
+
+func TestWaitDoesNotCertifyTheDataFromBeforeARestore(t *testing.T) {
+	t.Parallel()
+	for name, hasOpenRound := range map[string]bool{"open round": true, "finished run": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, firms := startTraining(t, 0)
-			restartCoordinators := func(oldSuffix, newSuffix string) {
-				for _, node := range c.cluster.Coordinators {
-					node.KillProcess()
-					require.NoError(t, os.RemoveAll(node.RuntimeDirectory))
-					require.NoError(t, os.RemoveAll(node.DataDirectory+newSuffix))
-					require.NoError(t, os.Rename(node.DataDirectory+oldSuffix, node.DataDirectory+newSuffix))
-				}
-				for _, node := range c.cluster.Coordinators {
-					require.NoError(t, node.StartProcess())
-				}
-			}
-			c.rotateSigningKey()
-			c.trainRound(firms...)
-			expectedKeys := c.readFile(auditorKeyPath)
-			restartCoordinators("", ".unmounted")
-			_, warnings := c.expectExit(0, "cluster", "wait", "--timeout", "1m")
-			require.Equal(t, expectedKeys, c.readFile(auditorKeyPath))
-			require.Contains(t, warnings, "the cluster is empty")
-			if isRotated {
-				c.rotateSigningKey()
-			}
-
-			restartCoordinators(".unmounted", "")
-			if isRotated {
-				c.findLeader()
-				c.expectError(3, "run `sparsemerge cluster wait`", "cluster", "backup", "refused", "--timeout", "10s")
-			}
-			c.runCommand("cluster", "wait", "--timeout", "1m")
-			c.trainRound(firms...)
 			c.runCommand("cluster", "backup", "backup")
+			c.trainRound(firms...)
+			expectedCode := 3
+			if !hasOpenRound {
+				c.runCommand("run", "stop")
+				c.waitUntil(func(t *assert.CollectT) { assert.Equal(t, protocol.RunFinished, c.getRun().State) })
+				expectedCode = 1
+			}
+			c.swapDataDirectories()
+			c.runCommand("cluster", "restore", "backup")
+			expectedKeys := c.readFile(auditorKeyPath)
+
+			c.swapDataDirectories()
+			c.expectError(expectedCode, "cluster rotate-key", "cluster", "wait", "--timeout", "20s")
+			require.Equal(t, expectedKeys, c.readFile(auditorKeyPath))
+			c.rotateSigningKey()
+			c.runCommand("cluster", "wait")
 			c.runCommand("evidence", "evidence")
 			c.runCommand("verify", "evidence", "--cluster-key", auditorKeyPath)
 		})
