@@ -75,14 +75,9 @@ rounds going; it now also watches the oldest unanswered upload.
 `level * step` per update, which leaves a rounding error where the levels cancel, and a weight of exactly 0 has no tolerance
 for it. It now adds the integer levels, which is exact, and multiplies once. The tolerance did not change.
 
-**Not explained: no progress on a starved machine.** With four tests at once on two cores that were shared with a load average
-of 150, `TestLeaderDiesAfterCommitBeforeReply` committed fewer than 60 updates in two minutes. While replies are dropped, 400
-members start a new TLS handshake after each timeout, and the logs show that the replicas' own streams timed out meanwhile.
-The probable cause is that handshakes and Raft compete for the same cores without priority. The product is unchanged.
-Commit `ae4b8eb` ran the tests with 400 members one at a time, which only hid the condition, so they run in parallel again.
-
-It also failed in a whole `make test` on two cores. On two shared cores, beside another test with 400 members and two fault schedules, it passed in none of four runs, and in none of three with 0.6.0.
-Without the other 400 members it passed there in 24 s, and alone on one core in 24 s, one run each.
+**In the test: no progress on a starved machine.** With four tests at once on two shared cores, `TestLeaderDiesAfterCommitBeforeReply` committed fewer than 60 updates in two minutes.
+The first guess was that handshakes and Raft compete for the cores. Commit `ae4b8eb` ran the tests with 400 members one at a time, which only hid the condition, so they run in parallel again.
+[The test let no member repeat its upload](bug-dropped-replies-test-on-two-cores.md).
 
 ## Further runs
 
