@@ -30,6 +30,27 @@ They are slow members, at 0.27 and 0.47 of the highest speed, so noise is most o
 
 No honest member may be limited for the sake of this goal, so the allowance is unchanged. `TestASlowFlipperIsLimited` is an expected failure.
 
+### The miss repeats
+
+These runs are of commit `47cbcbd9`, with seed 1 again, one each, on a loaded machine (`research/results/screening/attacks-in-shifts-repeated.jsonl`). No other seed was run, so they separate only the noise between runs from the miss.
+
+| Attack | Test loss | Validation loss | Shares |
+| --- | --- | --- | --- |
+| None, in shifts | 3.6799 | 3.7412 |  |
+| `bounded-flip`, in shifts | 3.7016 | 3.7604 | 0.957 and 0.964 |
+| `spike`, in shifts | 3.6833 | 3.7490 | 0.993 and 0.985 |
+| `wide-spike`, in shifts | 3.6858 | 3.7487 | 0.988 and 0.986 |
+| `empty`, in shifts | 3.6883 | 3.7509 | 0.983 and 0.982 |
+| None, without shifts | 3.6685 | 3.7305 |  |
+| `bounded-flip`, without shifts | 3.6831 | 3.7382 | 0.972 and 0.986 |
+
+In shifts, seven flippers were again limited, in rounds 9 to 37. The other three have 0.27, 0.28 and 0.47 of the highest speed. Without shifts, nine were limited by round 15 and the tenth later, but five had been released by the end.
+`empty` shows that the hostile members' missing work alone costs about 0.017, over half of the goal's margin.
+
+**Wrong guess:** that shifts delay the limits because too few members confirm an opposition. In a further recording of 35 rounds, at most three early updates of each flipper were unconfirmed.
+The four that had no limit by then had mean agreements of -0.7 to -1.5, near or within the allowance, where the median member had 1.4 to 1.5.
+The lowest honest mean was 0.4, so a lower allowance would help this run. It would limit the honest members with other data above, and was again not built.
+
 ## Repetition while half of the members are away
 
 Missing members raise the allowance for a repetition. In the fixture, two members with inflated noise among ten senders were limited in rounds 7 to 13, and in rounds 16 to 25 with ten more members away (five seeds).
