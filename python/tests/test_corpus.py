@@ -7,6 +7,7 @@ import sqlite3
 import tracemalloc
 from unittest import mock
 
+import numpy
 import pytest
 
 from sparsemerge.documents.corpus import Corpus, CorpusSummary
@@ -317,6 +318,25 @@ def test_corpus_of_release_0_4_0_is_read_again_and_its_training_is_discarded(tmp
     corpus = scan_corpus(database_path)
     assert list_texts(corpus) == {"current text"}
     assert record_contracts(database_path.parent, corpus.list_digests())
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {},
+        pytest.param(
+            {"client": "Bolt"},
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the digests of 0.6.0 omit the fields"),
+        ),
+    ],
+)
+def test_upgrade_from_0_6_0_keeps_the_training_on_an_unchanged_conversation(fields, tmp_path, database_path):
+    messages = [{"role": "user", "content": "Fee?"}, {"role": "assistant", "content": "None."}]
+    (tmp_path / "a.jsonl").write_text(json.dumps({"messages": messages, **fields}))
+    corpus = scan_corpus(database_path)
+    (old_digest,) = corpus.execute("SELECT digest FROM contracts").fetchone()  # The list_digests of 0.6.0.
+    record_contracts(database_path.parent, numpy.array([old_digest]))
+    assert not record_contracts(database_path.parent, corpus.list_digests())
 
 
 @pytest.mark.parametrize("changed_name", ["a.html", "a.css"])

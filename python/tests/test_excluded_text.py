@@ -257,6 +257,18 @@ def test_long_series_of_drafts_does_not_pass_for_a_form(step):
     assert scan_texts("Litigation") == PUBLIC
 
 
+@pytest.mark.parametrize(
+    "revision_count",
+    [10, pytest.param(40, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="they resemble a form"))],
+)
+def test_independent_revisions_of_an_earlier_draft_are_withheld(revision_count):
+    generator, earlier_draft = random.Random(0), generate_secret(0, 1500)
+    write_text("data/Litigation/a.txt", edit_words(earlier_draft, 0.02, generator))
+    for index in range(revision_count):
+        write_text(f"data/{index}.txt", edit_words(earlier_draft, 0.02, generator))
+    assert scan_texts("Litigation") == PUBLIC
+
+
 def test_skip_applies_to_paths_alone_and_to_later_starts():
     shutil.copytree("data/Sales", "data/Backup")
     write_files("data/Backup/old.txt")

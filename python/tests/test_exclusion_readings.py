@@ -36,7 +36,7 @@ from sparsemerge.documents.corpus import Corpus
 from sparsemerge.documents.fingerprints import compute_fingerprints
 from sparsemerge.documents.listing import Walker
 from sparsemerge.documents.selection import Selection
-from sparsemerge.errors import ContractWithdrawnError, SparsemergeError
+from sparsemerge.errors import ContractWithdrawnError, NoDataError, SparsemergeError
 from sparsemerge.run_directory import get_run_directory
 
 __all__ = ["enter_directory"]
@@ -608,3 +608,61 @@ def test_later_scan_of_an_experiment_keeps_the_common_text_of_production():
     for patterns in ([], ["Acme"], []):
         scan_texts(data="pilot", experiment="trial")
         assert len(scan_texts(*patterns) - PUBLIC) == 40
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="production counts the contracts of its next scan")
+def test_stopped_production_withholds_quotations_that_arrive_after_an_experiment_applied_the_exclusion():
+    write_files("data/General/a.txt", "member/member.toml")
+    write_text("data/Acme/a.txt", f"{generate_text('start', 1000)} {(passage := generate_text('passage', 400))}")
+    scan_texts()
+    scan_texts("Acme", data="data/General", experiment="trial")
+    for index in range(20):
+        write_text(f"data/General/{index}.txt", f"{generate_text(index, 200)} {passage}")
+    assert scan_texts() == PUBLIC | {"data/General/a.txt"}
+
+
+@pytest.mark.parametrize("is_known", [False, True], ids=["new forms", "scanned forms"])
+def test_stopped_production_keeps_the_forms_that_preceded_an_exclusion_in_an_experiment(is_known):
+    write_files("data/General/a.txt", "member/member.toml")
+    scan_texts()
+    for path in ["data/Acme/a.txt", *(f"data/{index}.txt" for index in range(40))]:
+        write_text(path, f"{generate_text(path, 60)} {generate_text('form', 400)}")
+    if is_known:
+        scan_texts()
+    scan_texts("Acme", data="data/General", experiment="trial")
+    assert len(scan_texts() - PUBLIC) == 41
+
+
+def write_short_forms():
+    """Writes 30 completion records and data/Acme/a.txt, each with 600 shared words and 100 others."""
+    leases = [f"{generate_text(index, 100)} {generate_text('form', 600)}" for index in range(31)]
+    write_text("data/Acme/a.txt", leases.pop())
+    write_records("data/b.jsonl", [{"prompt": lease, "completion": " no"} for lease in leases])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="questions about the document have the same fingerprints")
+def test_records_on_the_short_form_of_an_excluded_document_make_it_common():
+    write_short_forms()
+    with open_corpus(create_arguments(exclude=["Acme"])) as corpus:
+        assert corpus.count_contracts("completion") == 30
+
+
+def test_error_names_the_excluded_form_that_withholds_all_records_and_its_remedy_restores_them(caplog):
+    write_short_forms()
+    with pytest.raises(NoDataError, match=r"share a form with an excluded document.*docs/contracts\.md"):
+        scan_texts("Acme", data=["data/Acme", "data/b.jsonl"])
+    assert "Acme/a.txt', which --exclude 'Acme' covers" in caplog.text
+    write_text("data/Acme/a.jsonl", text := Path("data/Acme/a.txt").read_text())
+    Path("data/Acme/a.txt").unlink()
+    write_text("data/copy.txt", f"Copy of {text}")
+    EXCLUSIONS_PATH.write_text("lifted: Acme\n")
+    with open_corpus(create_arguments(exclude=["Acme/"])) as corpus:
+        assert (corpus.count_contracts("completion"), list_texts(corpus)) == (30, PUBLIC)
+
+
+def test_questions_that_quote_all_but_the_heading_of_an_excluded_document_are_withheld():
+    write_text("data/Acme/a.txt", f"{generate_text('heading', 60)} {(body := generate_text('body', 600))}")
+    records = [{"prompt": f"{body} {generate_text(index, 60)}", "completion": " no"} for index in range(30)]
+    write_records("data/b.jsonl", records)
+    with open_corpus(create_arguments(exclude=["Acme"])) as corpus:
+        assert not corpus.count_contracts("completion")

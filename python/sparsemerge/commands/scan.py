@@ -189,7 +189,10 @@ def _check_counts(contract_count: int, problem_counts: Mapping[str, int], roots:
     if quarantined_count := problem_counts.get("quarantined"):
         notes.append(describe_quarantine(quarantined_count, list_roots(roots), directory))
     if problem_counts.get("excluded", 0) > contract_count:
-        notes.append("--exclude also withholds the originals of a backup, unlike --skip")
+        notes.append(
+            "--exclude also withholds the originals of a backup, unlike --skip, and can withhold all completion and "
+            "chat records that share a form with an excluded document (see the known issues in docs/contracts.md)"
+        )
     if not contract_count:
         message = f"{', '.join(map(format_location, list_roots(roots)))} has no contracts to train on"
         raise NoDataError("; ".join([message, "check --data and the messages above", *notes]))
