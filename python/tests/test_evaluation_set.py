@@ -191,6 +191,36 @@ def test_no_draft_is_held_out_while_its_other_drafts_are_trained_on(contract_cou
     assert not {text[:60] for text in training} & {text[:60] for text in evaluation}
 
 
+def test_set_does_not_consist_of_the_few_questions_whose_clause_is_common():
+    """Each other clause has three questions, which overlap each other."""
+    instruction, clause_indices = generate_text("instruction", 200), [*range(1, 601)] * 3 + [0] * 120
+    prompts = (
+        f"{instruction} {generate_text(f'clause {clause_index}', 30)} {generate_text(f'question {index}', 25)}"
+        for index, clause_index in enumerate(clause_indices)
+    )
+    lines = (json.dumps({"prompt": prompt, "completion": " no"}) for prompt in prompts)
+    Path("data/prompts.jsonl").write_text("\n".join(lines))
+    with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
+        corpus.scan_files(Path("data"))
+        training, evaluation = (
+            {
+                tuple(corpus.get_record(key)["prompt"].split()[200:230])
+                for key in corpus.list_passages(side, "completion")
+            }
+            for side in (False, True)
+        )
+    assert len(training) >= 570 and not training & evaluation
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a unit of over 50 contracts counts as a form")
+def test_private_training_refuses_or_uses_fifty_prompts_that_share_an_instruction():
+    write_prompts(1, 30, count=50)
+    with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:
+        corpus.scan_files(Path("data"))
+        with contextlib.suppress(SparsemergeError):
+            assert len(corpus.list_privacy_units("completion", are_distinct=False)) >= 40
+
+
 def test_private_training_refuses_prompts_that_count_as_drafts_of_one_contract():
     write_prompts(1, 30)
     with contextlib.closing(Corpus(DATABASE_PATH)) as corpus:

@@ -564,6 +564,19 @@ def test_upgrade_withholds_the_questions_that_an_earlier_release_took_for_forms(
         assert not corpus.count_contracts("completion")
 
 
+@pytest.mark.parametrize(
+    "instruction_length",
+    [0, pytest.param(200, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it resembles a form"))],
+)
+def test_questions_with_an_instruction_do_not_make_an_excluded_passage_common(instruction_length):
+    write_text("data/Acme/a.txt", f"{generate_text('start', 2000)} {(passage := generate_text('passage', 200))}")
+    prefix = f"{generate_text('instruction', instruction_length)} {passage}"
+    records = [{"prompt": f"{prefix} {generate_text(index, 60)}", "completion": " no"} for index in range(30)]
+    write_records("data/b.jsonl", records)
+    with open_corpus(create_arguments(exclude=["Acme"])) as corpus:
+        assert not corpus.count_contracts("completion")
+
+
 def test_instruction_of_an_excluded_record_is_common():
     instruction = generate_text("instruction", 200)
     records = [{"prompt": f"{instruction} {generate_text(index, 60)}", "completion": " no"} for index in range(40)]

@@ -26,6 +26,8 @@ MAXIMUM_OVERLAP_FRACTION, MAXIMUM_OVERLAP_COUNT = 0.1, 2
 FORMER_FINGERPRINT_COUNT = 128
 # Of the fingerprints of an instance of a form. One with fewer of its own is a draft, whose text is trained on.
 MINIMUM_OWN_SHARE = 0.08
+# If more of the instances overlap other contracts, the rest are mostly those whose overlap the fingerprints miss.
+MAXIMUM_REJECTED_SHARE = 0.75
 # The values of `is_held_out`. The overlapping passages of a contract with OVERLAP are in `dropped_passages`.
 OVERLAP, TRAINING, EVALUATION = -1, 0, 1
 # The representatives of one unit in ?2, and the drafts of the evaluation set, if they are entirely new.
@@ -227,6 +229,8 @@ def _add_form_instances(database: CorpusDatabase, objective: str) -> None:
         if len(positions := index.find_overlaps(fingerprints)) >= MAXIMUM_TEXTS_PER_FINGERPRINT:
             return  # The form has not become common, and the index has omitted further overlaps.
         overlaps.update(positions)
+    if len(overlaps) > MAXIMUM_REJECTED_SHARE * len(texts):
+        return
     for position, pair in enumerate(zip(own_texts, texts, strict=True)):
         own_count, count = (sum(len(record) - 1 for record in text) for text in pair)
         if position not in overlaps and own_count >= MINIMUM_OWN_SHARE * count:
