@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -116,23 +117,18 @@ func TestFollowersRelayALargeBlobAndSurviveAFailingRelay(t *testing.T) {
 
 func TestRelayThatWaitsForASlowOriginIsNotLate(t *testing.T) {
 	t.Parallel()
-	cluster := startTestCluster(t, 3)
-	leader, followers := cluster.findRoles()
 	// The origin's pause exceeds a relay's timeout, and extends that timeout by as much, which leaves a loaded machine enough time.
 	const pause, blobSize = 2 * time.Second, 17 << 20
-	var sentCount atomic.Int64
-	var resumeTime atomic.Pointer[time.Time]
-	cluster.replicas[leader].beforeBulkWrite.Store(new(func() error { sentCount.Add(1); time.Sleep(time.Until(*resumeTime.Load())); return nil }))
-	var names []digest.Digest
-	for isSentOnce := false; !isSentOnce; { // A follower asks no relay to which it is not connected yet.
-		require.Less(t, len(names), 3, "expected the origin to send one of the blobs once")
-		large := newRandomBlob(blobSize)
-		sentCount.Store(0)
-		resumeTime.Store(new(time.Now().Add(pause)))
+	for attemptCount, isSentOnce := 0, false; !isSentOnce; attemptCount++ { // A follower asks no relay to which it is not connected yet.
+		require.Less(t, attemptCount, 3, "expected the origin to send one of the blobs once")
+		cluster := startTestCluster(t, 3) // The pause costs the origin its role, and the blobs of a follower are mostly not relayed.
+		leader, followers := cluster.findRoles()
+		var sentCount atomic.Int64
+		large, getResumeTime := newRandomBlob(blobSize), sync.OnceValue(func() time.Time { return time.Now().Add(pause) })
+		cluster.replicas[leader].beforeBulkWrite.Store(new(func() error { sentCount.Add(1); time.Sleep(time.Until(getResumeTime())); return nil }))
 		require.NoError(t, cluster.submitBlob(leader, large))
-		names = append(names, large.Digest)
 		for _, id := range followers {
-			cluster.requireReplicated(id, names)
+			cluster.requireReplicated(id, []digest.Digest{large.Digest})
 		}
 		const recordSize = 16 << 10 // TLS writes one record at a time.
 		isSentOnce = sentCount.Load()*recordSize < blobSize*5/4
