@@ -208,6 +208,26 @@ def test_identical_copy_of_an_excluded_table_with_a_password_is_withheld():
     assert scan_texts("Litigation") == PUBLIC
 
 
+@mark_failure("only a backup outside an archive is read under its original name")
+def test_copy_of_a_record_in_an_excluded_backup_inside_an_archive_is_withheld():
+    write_files("data/Litigation/other.txt")
+    Path("data/Litigation/a.zip").write_bytes(create_archive({"a.jsonl.bak": json.dumps({"text": SECRET})}))
+    write_text("data/copy.txt", SECRET)
+    assert scan_texts("Litigation") == PUBLIC
+
+
+@mark_failure("the table is not read again")
+def test_table_beyond_a_limit_stops_the_scan_once_an_earlier_pattern_matches_a_field():
+    write_files("data/Acme/other.txt")
+    record = json.dumps({"client": "Acme", "text": SECRET})
+    Path("data/2019.zip").write_bytes(create_archive({"a.jsonl": record}, zipfile.ZIP_BZIP2))
+    write_text("data/copy.txt", SECRET)
+    scan_texts("Acme")
+    Path("data/2025.jsonl").write_text(json.dumps({"client": "Acme", "text": "Fee"}))
+    with contextlib.suppress(SparsemergeError):
+        assert scan_texts() == PUBLIC
+
+
 @pytest.mark.parametrize("is_restarted", [True, pytest.param(False, marks=mark_failure("it is read once per start"))])
 def test_file_added_to_the_excluded_directory_of_a_stopped_run_withholds_its_copy(is_restarted):
     write_files("data/Litigation/other.txt")
