@@ -11,6 +11,10 @@ The requests include absences, suspensions, revocations, key rotations, concurre
 | `8688f3aa`, `4aa14243` | about 25 | over 5,000 | about 400 | [One regression in speed](bug-experiment-never-gets-backward-refinement.md) |
 | `1683710b` | 6 | 2,443 | 79 | The three reports below |
 | `f615dd5a` | 6 | 1,695 | 75 | No violation |
+| `7dfe8743` | 9, with agents | | | [A leader without the signing key](bug-leader-without-signing-key-stalls-rounds.md) |
+| `7ab924b5`, the release's code | 9, with agents | 2,657 | | No violation |
+
+Four of the nine series have real agents, with private runs, a load balancer, restored directories and expired certificates. They check each coordinate's conservation, and decode updates and ledgers with the product's packages.
 
 Other models, which wrote neither the product nor the checker, judged the reports:
 
@@ -22,4 +26,5 @@ Other models, which wrote neither the product nor the checker, judged the report
 
 A series of 92,506 rounds with three members kept the coordinators at 62 to 91 MiB and 15 to 18 ms a round; their disks grew by 1.3 kB a round.
 
-**Not covered:** real agents, the screening's decisions, restores, upgrades, clock steps, and over 150 members.
+**Not covered:** the screening's decisions, restores and upgrades under faults, clock steps in a running process, packet loss, and over 150 members.
+[The release's other checks](release-check-0.7.0.md) have an upgrade and a restore.
